@@ -52,6 +52,7 @@ final class HeldViews {
     private final PinnedDefinitions definitions = new PinnedDefinitions();
     private final Account account;
     private final BooleanSupplier mappingsAreScarce;
+    private boolean closed;
 
     HeldViews(Account account, BooleanSupplier mappingsAreScarce) {
         this.mappingsAreScarce = mappingsAreScarce;
@@ -62,8 +63,16 @@ final class HeldViews {
         return lease != null ? lease : new Lease(key.shard() + "@" + key.checkpoint(), FETCH_HOLD_MILLIS);
     }
 
-    /** Keeps the view open under the lease, or for a fetch if there is none. Returns the index that is kept with it. */
+    /**
+     * Keeps the view open under the lease, or for a fetch if there is none. Returns the index that is kept with it. After {@link
+     * #close} it keeps nothing, and refuses a lease with a 429.
+     */
     synchronized IndexMetadata hold(@Nullable Lease lease, ShardId shard, SharedView view, IndexMetadata index) {
+        // A search that nobody waits for, such as a hedge that lost, can end after the last sweep.
+        if (closed) {
+            if (lease != null) throw SluiceException.rejected("stopping");
+            return index;
+        }
         Key key = new Key(shard, view.view().checkpoint());
         Lease effective = orFetchHold(lease, key);
         Held held = leases.get(effective.id());
@@ -147,6 +156,14 @@ final class HeldViews {
             account.set(pinned.bytes() + definitions.bytes());
         }
         expired.forEach(SharedView::release);
+    }
+
+    /** Releases every view, for good. */
+    void close() {
+        synchronized (this) {
+            closed = true;
+        }
+        closeExpired(_ -> false);
     }
 
     private void uncount(Key key, Kept kept) {

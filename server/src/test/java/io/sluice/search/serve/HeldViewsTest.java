@@ -58,7 +58,7 @@ final class HeldViewsTest {
             for (int lease = 1; lease < leases; lease++) held.release("later" + lease);
             held.closeExpired(_ -> true);
             assertThat(tryHold(shard, "last")).isTrue();
-            held.closeExpired(_ -> false);
+            held.close();
         }
     }
 
@@ -76,7 +76,7 @@ final class HeldViewsTest {
             assertThat(tryHold(shard, "later checkpoint")).isFalse();
             mappingsAreScarce = false;
             assertThat(tryHold(shard, "later checkpoint")).isTrue();
-            held.closeExpired(_ -> false);
+            held.close();
         }
     }
 
@@ -98,7 +98,24 @@ final class HeldViewsTest {
                 slow.complete(view.checkpoint());
             }
             held.take(null, SHARD, found.join()).release();
-            held.closeExpired(_ -> false);
+            held.close();
+            assertThat(shard.openViews()).isZero();
+        }
+    }
+
+    @Test
+    void aSearchThatOutlastsItsNodeLeavesNoViewOpen(@TempDir Path folder) throws IOException {
+        Schema schema = Schema.of(Json.object(), Json.object());
+        try (IndexResources resources = new IndexResources();
+                RigShard shard = new RigShard(folder, resources, schema)) {
+            CompletableFuture<String> late = new CompletableFuture<>();
+            CompletableFuture<String> found = holdForFetch(shard, schema, late);
+            held.close();
+
+            late.complete("hits");
+            assertThat(found).isCompletedWithValue("hits");
+            assertThat(shard.openViews()).isZero();
+            assertThat(tryHold(shard, "scroll")).isFalse();
             assertThat(shard.openViews()).isZero();
         }
     }
