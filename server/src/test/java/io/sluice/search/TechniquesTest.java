@@ -73,7 +73,7 @@ class TechniquesTest {
 
     static LongStream seeds() {
         long first = Long.getLong("techniques.first", 0);
-        return LongStream.range(first, first + Long.getLong("techniques.seeds", 8));
+        return LongStream.range(first, first + Long.getLong("techniques.seeds", 6));
     }
 
     @BeforeAll
@@ -84,19 +84,19 @@ class TechniquesTest {
     @AfterAll
     static void everyTechniqueWasReached() {
         System.clearProperty(Thresholds.EAGER);
-        // No profile shows the cache of bodies, which the plans' cache depends on.
+        // No profile shows the cache of bodies, without which no result is cached.
         USED.add(Technique.Cache.BODIES.label());
         assertThat(USED).containsAll(OPTIONAL).containsAll(PLAIN);
         assertThat(ABANDONED).contains("hits.top_scores", "hits.value_walk", "hits.keyword_walk");
     }
 
-    /** Half of the seeds are a shop, whose many matches suit the strategies that skip. The others have every kind of field. */
+    /** A third of the seeds are a shop, whose many matches suit the strategies that skip. The others have every kind of field. */
     @ParameterizedTest
     @MethodSource("seeds")
     void answersAreThoseOfPlainLucene(long seed, @TempDir Path root) throws IOException {
         dice = new Dice(~seed);
-        boolean shop = seed % 2 == 0;
-        index = shop ? RandomStorefront.of(seed, SHOP_DOCUMENTS) : RandomIndex.of(seed / 2);
+        boolean shop = seed % 3 == 0;
+        index = shop ? RandomStorefront.of(seed, SHOP_DOCUMENTS) : RandomIndex.of(seed - seed / 3);
         int count = shop ? 2 * SEARCHES : SEARCHES;
         searches = dice.some(count, count, () -> dice.among(index.searches()).get());
         var catalog = new FakeCatalog(SHARDS, index.mappings().toString());

@@ -2,6 +2,7 @@ package io.sluice.search.best;
 
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
+import io.sluice.search.plan.StrategyAbandoned;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,7 +18,6 @@ import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.SortedSetSortField;
 import org.apache.lucene.util.BytesRef;
-import org.jspecify.annotations.Nullable;
 
 /** What {@link BestValues} is for numbers, for the first page of a sort by a keyword. Each segment's terms are its order. */
 public final class BestKeywords {
@@ -54,14 +54,13 @@ public final class BestKeywords {
         return !sort.needsScores() && sort.getSort()[0] instanceof SortedSetSortField;
     }
 
-    /** Ascending. They include the page, and whatever ties with its end. Null if a scan is needed, or would be quicker. */
-    public static int @Nullable [] find(Sort sort, List<CompetingShard> shards, int wanted, Runnable checkCancelled)
+    /** As {@link BestValues#find}. */
+    public static int[] find(Sort sort, List<CompetingShard> shards, int wanted, Runnable checkCancelled)
             throws IOException {
-        WalkBudget budget = WalkBudget.forPageOf(wanted, shards);
-        return budget == null ? null : new BestKeywords(sort, wanted, budget, checkCancelled).in(shards);
+        return new BestKeywords(sort, wanted, WalkBudget.forPageOf(wanted, shards), checkCancelled).in(shards);
     }
 
-    private int @Nullable [] in(List<CompetingShard> shards) throws IOException {
+    private int[] in(List<CompetingShard> shards) throws IOException {
         boolean missingFirst = SortField.STRING_LAST.equals(by.getMissingValue()) == by.getReverse();
         boolean someLackIt = false;
         for (CompetingShard shard : shards) {
@@ -69,13 +68,16 @@ public final class BestKeywords {
                 LeafReader reader = segment.reader();
                 Terms terms = reader.terms(by.getField());
                 someLackIt |= terms == null || terms.getDocCount() < reader.maxDoc();
-                if (someLackIt && missingFirst) return null;
+                if (someLackIt && missingFirst) throw new StrategyAbandoned("documents without a term come first");
                 if (terms == null && reader.getFieldInfos().fieldInfo(by.getField()) == null) continue;
-                boolean oneEach = terms != null && terms.getSumDocFreq() == terms.getDocCount();
-                if (terms == null || !oneEach || !new Walk(shard, segment).run(terms.iterator())) return null;
+                SortedSetDocValues values = reader.getSortedSetDocValues(by.getField());
+                // Only a keyword's doc values are sure to be its terms, and no other field has this kind.
+                if (terms == null || terms.getSumDocFreq() != terms.getDocCount() || values == null)
+                    throw new StrategyAbandoned("the terms are not the order");
+                new Walk(shard, segment).run(terms.iterator(), values);
             }
         }
-        if (someLackIt && page.size() < wanted) return null;
+        if (someLackIt && page.size() < wanted) throw new StrategyAbandoned("documents without a term are on the page");
         return contenders.stream()
                 .filter(one -> page.size() < wanted || order.compare(one.term, page.element()) <= 0)
                 .mapToInt(Contender::doc)
@@ -104,11 +106,7 @@ public final class BestKeywords {
             this.segment = segment;
         }
 
-        /** Returns false if it was given up. */
-        boolean run(TermsEnum dictionary) throws IOException {
-            SortedSetDocValues values = segment.reader().getSortedSetDocValues(by.getField());
-            // Only a keyword's doc values are sure to be its terms, and no other field has this kind.
-            if (values == null) return false;
+        void run(TermsEnum dictionary, SortedSetDocValues values) throws IOException {
             PostingsEnum docs = null;
             for (long left = values.getValueCount(); left > 0; left--) {
                 BytesRef term = by.getReverse() ? values.lookupOrd(left - 1) : dictionary.next();
@@ -119,18 +117,17 @@ public final class BestKeywords {
                 docs = dictionary.postings(docs, PostingsEnum.NONE);
                 while (!isPast(terms.getLast()) && docs.nextDoc() != NO_MORE_DOCS) {
                     pending.add(docs.docID(), terms.size() - 1L);
-                    if (pending.size() >= batch && !check()) return false;
+                    if (pending.size() >= batch) check();
                 }
             }
-            return check();
+            check();
         }
 
-        private boolean check() throws IOException {
+        private void check() throws IOException {
             checkCancelled.run();
             int checks = pending.size();
             int[] docs = pending.sorted();
-            int narrowed = shard.accessFilter().keepNarrowed(segment, docs, checks);
-            pending.retain(docs, narrowed == 0 ? 0 : shard.accessFilter().keepByTheRest(segment, docs, narrowed));
+            pending.retain(docs, shard.accessFilter().keep(segment, docs, checks));
             for (int i = 0; i < pending.size(); i++) {
                 BytesRef term = terms.get((int) pending.key(i));
                 contenders.add(new Contender(term, shard.firstDoc() + segment.docBase + pending.doc(i)));
@@ -141,7 +138,7 @@ public final class BestKeywords {
             batch = Math.max(batch, Math.min(BATCH, 4 * batch));
             int values = opened * VALUES_A_TERM * (by.getReverse() ? 4 : 1);
             opened = 0;
-            return budget.spend(values, checks, contenders.size());
+            budget.spend(values, checks, contenders.size());
         }
     }
 }

@@ -4,6 +4,7 @@ import io.sluice.query.score.FunctionScoreQuery;
 import io.sluice.query.score.ScoreBound;
 import io.sluice.search.column.Thresholds;
 import io.sluice.search.match.OpeningCost;
+import io.sluice.search.plan.StrategyAbandoned;
 import io.sluice.search.plan.Technique.Cache;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -41,24 +42,20 @@ public final class BestScores {
         this.checkCancelled = checkCancelled;
     }
 
-    /** Best first. Null if Lucene would do as well. */
-    public static ScoreDoc @Nullable [] find(
+    /**
+     * Best first.
+     *
+     * @throws StrategyAbandoned if Lucene would do as well
+     */
+    public static ScoreDoc[] find(
             Query query, List<CompetingShard> shards, int wanted, TopHitsCache kept, Runnable checkCancelled)
             throws IOException {
-        try {
-            return find(new BestScores(wanted, checkCancelled), query, shards, kept);
-        } catch (ShardScoreState.GivenUp _) {
-            return null;
-        }
-    }
-
-    private static ScoreDoc @Nullable [] find(
-            BestScores best, Query query, List<CompetingShard> shards, TopHitsCache kept) throws IOException {
+        BestScores best = new BestScores(wanted, checkCancelled);
         List<ShardScoreState> scoreStates = new ArrayList<>();
         List<ScoreSearch> searches = new ArrayList<>();
         for (CompetingShard shard : shards) {
             ShardScoreState scoreState = best.enter(query, shard);
-            if (scoreState == null) return null;
+
             scoreStates.add(scoreState);
             searches.addAll(scoreState.searches);
         }
@@ -75,27 +72,30 @@ public final class BestScores {
         return found.toArray(ScoreDoc[]::new);
     }
 
-    private @Nullable ShardScoreState enter(Query query, CompetingShard shard) throws IOException {
+    private ShardScoreState enter(Query query, CompetingShard shard) throws IOException {
         IndexSearcher searcher = shard.searcher();
         Query words = searcher.rewrite(query);
         ShardScoreState.Functions functions = null;
         if (words instanceof FunctionScoreQuery rescored) {
             ScoreBound bound = rescored.bound(searcher.getIndexReader());
-            if (bound == null || !OpeningCost.areLow(rescored.filters())) return null;
+            if (bound == null || !OpeningCost.areLow(rescored.filters()))
+                throw new StrategyAbandoned("the functions have no cheap bound");
             functions = new ShardScoreState.Functions(rescored.functions(searcher), bound);
             words = rescored.query();
         }
         List<Formula> formulas = Formula.alternatives(words, MAX_WORDS);
-        if (!OpeningCost.isLow(words) || (functions == null && isOneForLucene(formulas))) return null;
+        if (!OpeningCost.isLow(words) || (functions == null && isOneForLucene(formulas)))
+            throw new StrategyAbandoned("the words are not terms");
         // Other words are costly to prepare, beside which estimating a range is nothing.
         boolean plain = functions == null;
         for (Formula formula : formulas) plain &= formula.hasOnlyTerms();
-        if (!plain && shard.accessFilter().hasANarrowRange()) return null;
+        if (!plain && shard.accessFilter().hasANarrowRange()) throw new StrategyAbandoned("a range should lead");
         keeping &= shard.termStates().plan().allows(Cache.FINALISTS)
                 && functions == null
                 && isWorthKeeping(formulas, shard);
         ShardScoreState scoreState = new ShardScoreState(this, shard, words, formulas, functions);
-        return scoreState.mayOverflow() ? null : scoreState;
+        if (scoreState.mayOverflow()) throw new StrategyAbandoned("a score may overflow");
+        return scoreState;
     }
 
     private static boolean isOneForLucene(List<Formula> formulas) {

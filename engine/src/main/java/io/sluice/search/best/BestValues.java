@@ -1,11 +1,10 @@
 package io.sluice.search.best;
 
-import io.sluice.search.match.DocLists;
+import io.sluice.search.plan.StrategyAbandoned;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import org.apache.lucene.index.LeafReaderContext;
 
 /**
  * The documents of some shards that may be on the first page of a sort by a number. Each segment's values are walked from
@@ -25,44 +24,31 @@ public final class BestValues {
         this.checkCancelled = checkCancelled;
     }
 
-    /** Ascending. They include the page, and whatever ties with its ends. Null if a scan is needed, or would be quicker. */
-    public static int @Nullable [] find(
-            ValueOrder order, List<CompetingShard> shards, int wanted, SortWalkCache kept, Runnable checkCancelled)
+    /**
+     * Ascending. They include the page, and whatever ties with its ends.
+     *
+     * @throws StrategyAbandoned if a scan is needed, or would be quicker
+     */
+    public static int[] find(ValueOrder order, List<CompetingShard> shards, int wanted, Runnable checkCancelled)
             throws IOException {
-        WalkBudget budget = WalkBudget.forPageOf(wanted, shards);
-        if (budget == null) return null;
-        BestValues best = new BestValues(order, wanted, budget, checkCancelled);
-        List<ShardWalks> all = new ArrayList<>();
+        BestValues best = new BestValues(order, wanted, WalkBudget.forPageOf(wanted, shards), checkCancelled);
+        List<ValueWalk> walks = new ArrayList<>();
         for (CompetingShard shard : shards) {
-            ShardWalks walks = ShardWalks.recall(best, shard, kept);
-            if (walks == null) return null;
-            all.add(walks);
+            for (LeafReaderContext segment : shard.segments()) walks.add(new ValueWalk(best, shard, segment));
         }
         boolean someLackIt = false;
-        for (ShardWalks walks : all) {
-            if (!walks.run(kept)) return null;
-            someLackIt |= !walks.coverEveryDoc();
+        for (ValueWalk walk : walks) {
+            walk.run();
+            someLackIt |= !walk.coversEveryDoc();
         }
         Long missing = order.missing();
         if (someLackIt && missing != null && missing >= order.first() && missing <= best.hitQueue.lastKey())
-            return null;
-        return best.contenders();
-    }
-
-    /** A walk that goes further than its kept start offers those documents again. */
-    private int[] contenders() {
-        int[] docs = new int[contenders.size()];
-        int count = 0;
-        for (HitQueue.Place place : contenders) {
-            if (admits(place.key(), place.doc())) docs[count++] = place.doc();
-        }
-        return Arrays.copyOf(docs, DocLists.sortDistinct(docs, count));
-    }
-
-    /** It admits this place and all before it, from the order's first key on. */
-    HitQueue.Place lastAdmitted() {
-        if (hitQueue.lastKey() > order.last()) return new HitQueue.Place(order.last(), Integer.MAX_VALUE);
-        return new HitQueue.Place(hitQueue.lastKey(), order.tiesByDoc() ? hitQueue.lastDoc() : Integer.MAX_VALUE);
+            throw new StrategyAbandoned("documents without a value may be on the page");
+        return best.contenders.stream()
+                .filter(place -> best.admits(place.key(), place.doc()))
+                .mapToInt(HitQueue.Place::doc)
+                .sorted()
+                .toArray();
     }
 
     /** If false, it is false for all later documents too. */
@@ -81,8 +67,8 @@ public final class BestValues {
         if (shown == null || key != shown) hitQueue.offer(key, doc);
     }
 
-    /** Returns whether the walk is still worth its cost. */
-    boolean spend(int valuesRead, int checks) throws IOException {
-        return budget.spend(valuesRead, checks, contenders.size());
+    /** See {@link WalkBudget#spend}. */
+    void spend(int valuesRead, int checks) throws IOException {
+        budget.spend(valuesRead, checks, contenders.size());
     }
 }

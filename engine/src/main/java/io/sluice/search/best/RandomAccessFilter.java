@@ -143,16 +143,12 @@ public final class RandomAccessFilter {
         return rest.open(segment, candidates);
     }
 
-    /** Keeps those of the ascending documents, and returns how many they are. */
-    int keepNarrowed(LeafReaderContext segment, int[] docs, int size) throws IOException {
-        return size == 0 || narrowing == null
+    /** Keeps those of the ascending documents that are live and pass every clause, and returns how many they are. */
+    int keep(LeafReaderContext segment, int[] docs, int size) throws IOException {
+        int narrowed = size == 0 || narrowing == null
                 ? size
                 : openNarrowed(segment, size).keep(docs, size);
-    }
-
-    /** Likewise for those that are live and pass the other clauses. */
-    int keepByTheRest(LeafReaderContext segment, int[] docs, int size) throws IOException {
-        int passed = openTheRest(segment, size).keep(docs, size);
+        int passed = narrowed == 0 ? 0 : openTheRest(segment, narrowed).keep(docs, narrowed);
         Position position = positionOf(segment);
         int kept = 0;
         for (int i = 0; i < passed; i++) {

@@ -2,6 +2,7 @@ package io.sluice.search.best;
 
 import io.sluice.query.score.Rescoring;
 import io.sluice.query.score.ScoreBound;
+import io.sluice.search.plan.StrategyAbandoned;
 import io.sluice.search.plan.Technique.Cache;
 import io.sluice.search.term.ShardTerm;
 import java.io.IOException;
@@ -119,16 +120,8 @@ final class ShardScoreState {
 
     /** If a range leaves few documents the minimum competitive score never rises, and the passes would score every posting. */
     void onTurnedAway() throws IOException {
-        if (++turnedAway == TURNED_AWAY_BEFORE_ASKING && shard.accessFilter().hasANarrowRange()) throw new GivenUp();
-    }
-
-    /** Ends the passes, so that Lucene can lead with the range. */
-    static final class GivenUp extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        GivenUp() {
-            super(null, null, false, false);
-        }
+        if (++turnedAway == TURNED_AWAY_BEFORE_ASKING && shard.accessFilter().hasANarrowRange())
+            throw new StrategyAbandoned("a range should lead");
     }
 
     void note(LeafReaderContext segment, int doc, float score) {

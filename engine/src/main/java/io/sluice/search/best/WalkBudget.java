@@ -1,8 +1,8 @@
 package io.sluice.search.best;
 
+import io.sluice.search.plan.StrategyAbandoned;
 import java.io.IOException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What a walk in a sort's order may cost before a scan of the matches would have been quicker. */
 final class WalkBudget {
@@ -29,8 +29,8 @@ final class WalkBudget {
         this.left = checks * VALUES_A_CHECK;
     }
 
-    /** Null if the matches are so far apart that no walk is worth starting. */
-    static @Nullable WalkBudget forPageOf(int wanted, List<CompetingShard> shards) {
+    /** Abandons the strategy if the matches are so far apart that no walk is worth starting. */
+    static WalkBudget forPageOf(int wanted, List<CompetingShard> shards) {
         long docs = 0;
         long scanned = 0;
         for (CompetingShard shard : shards) {
@@ -39,11 +39,12 @@ final class WalkBudget {
         }
         long checks = FREE_CHECKS + scanned / SCANNED_DOCS_A_CHECK;
         // Later segments displace the hits of earlier ones, so each hit takes a few times the distance between matches.
-        return 3.0 * wanted * docs / Math.max(1, scanned) > checks ? null : new WalkBudget(checks, shards);
+        if (3.0 * wanted * docs / Math.max(1, scanned) > checks) throw new StrategyAbandoned("matches are far apart");
+        return new WalkBudget(checks, shards);
     }
 
-    /** Returns whether the walk is still worth its cost. */
-    boolean spend(int valuesRead, int checks, int contendersSoFar) throws IOException {
+    /** Abandons the strategy once the walk is no longer worth its cost. */
+    void spend(int valuesRead, int checks, int contendersSoFar) throws IOException {
         if (checked <= FREE_CHECKS && checked + checks > FREE_CHECKS) {
             long inRanges = 0;
             for (CompetingShard shard : shards) inRanges += shard.accessFilter().leftByRanges();
@@ -51,6 +52,6 @@ final class WalkBudget {
         }
         checked += checks;
         left -= valuesRead + (long) checks * VALUES_A_CHECK;
-        return left >= 0 && contendersSoFar <= MAX_CONTENDERS;
+        if (left < 0 || contendersSoFar > MAX_CONTENDERS) throw new StrategyAbandoned("a scan would be quicker");
     }
 }

@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.Sort;
-import org.jspecify.annotations.Nullable;
 
 /** Runs one of the strategies that find a search's first matches without visiting the rest. Each may throw {@link StrategyAbandoned}. */
 record BestHits(HitSearch search, Hits strategy) {
@@ -23,17 +22,12 @@ record BestHits(HitSearch search, Hits strategy) {
     ScoreDoc[] byScore(int wanted) throws IOException {
         Query words = search.query().scored;
         if (words == null || strategy == Hits.FIRST_MATCHES) return first(wanted, words == null ? 0 : 1);
-        return orAbandon(BestScores.find(
+        return BestScores.find(
                 words,
                 shards(search.query().filters),
                 wanted,
                 search.group().shards.getFirst().caches.finalists(),
-                search.group()::beat));
-    }
-
-    private static <T> T orAbandon(@Nullable T found) {
-        if (found == null) throw new StrategyAbandoned("another is quicker");
-        return found;
+                search.group()::beat);
     }
 
     private ScoreDoc[] first(int wanted, float score) throws IOException {
@@ -60,14 +54,10 @@ record BestHits(HitSearch search, Hits strategy) {
             PageEnd pageEnd = search.pageEnd();
             ValueOrder order = ValueOrder.of(sort, pageEnd == null ? null : pageEnd.values()[0], query.filters);
             required.removeIf(order::implies);
-            docs = orAbandon(BestValues.find(
-                    order,
-                    shardsMatching(required),
-                    wanted,
-                    search.group().shards.getFirst().caches.walks(),
-                    search.group()::beat));
+            docs = BestValues.find(order, shardsMatching(required), wanted, search.group()::beat);
+
         } else {
-            docs = orAbandon(BestKeywords.find(sort, shardsMatching(required), wanted, search.group()::beat));
+            docs = BestKeywords.find(sort, shardsMatching(required), wanted, search.group()::beat);
         }
         return new TopMatches(docs, null, docs.length < wanted);
     }

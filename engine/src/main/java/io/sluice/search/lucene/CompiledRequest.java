@@ -20,8 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.apache.lucene.queries.function.FunctionMatchQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
@@ -29,10 +27,9 @@ import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.DoubleValuesSource;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.util.RamUsageEstimator;
 import org.jspecify.annotations.Nullable;
 
-/** A request compiled for one version of one index. Threads share it. */
+/** One search's request, compiled for one version of one index. Its shards and the threads that help with it share it. */
 final class CompiledRequest {
     final SearchRequest request;
     final IndexRef index;
@@ -64,19 +61,16 @@ final class CompiledRequest {
     /** One for each of the request's {@code rescore}s. */
     final List<Query> rescorers;
 
-    /** Null if the search has none, and for inner hits themselves, whose plans are made before this is set. */
+    /** Null if the search has none, and for inner hits themselves, which are compiled before this is set. */
     final @Nullable InnerHits innerHits;
 
-    /** For a hybrid query, the plan that finds each of its queries' candidates. */
+    /** For a hybrid query, the request that finds each of its queries' candidates. */
     final List<CompiledRequest> candidates = new ArrayList<>(0);
 
     private final long nowMillis;
     private final Map<JsonNode, CompiledQuery> filters = new ConcurrentHashMap<>();
-    private final AtomicLong phraseBytes = new AtomicLong();
-    private volatile boolean usesClock;
 
-    /** Whether {@link CompiledRequests} has taken it. */
-    volatile boolean remembered;
+    private volatile boolean usesClock;
 
     CompiledRequest(SearchRequest request, IndexRef index, Schema schema, long nowMillis) {
         this.request = request.beforeRescoring();
@@ -162,7 +156,7 @@ final class CompiledRequest {
                         || sort.stream().anyMatch(column -> column.field().needsScores()));
     }
 
-    private Query compile(@Nullable JsonNode json) {
+    Query compile(@Nullable JsonNode json) {
         return json == null ? MatchAllDocsQuery.INSTANCE : compiled(json).query();
     }
 
@@ -179,17 +173,11 @@ final class CompiledRequest {
         return compiled.query();
     }
 
-    private CompiledQuery uncounted(JsonNode json) {
+    private CompiledQuery compiled(JsonNode json) {
         CompiledQuery compiled = KnnCandidates.among(
                 aliasFilter,
                 () -> QueryCompiler.compile(schema, request.refinements().namesOf(index.name()), json, nowMillis));
         if (compiled.usesNow()) usesClock = true;
-        return compiled;
-    }
-
-    private CompiledQuery compiled(JsonNode json) {
-        CompiledQuery compiled = uncounted(json);
-        phraseBytes.addAndGet(compiled.phraseBytes());
         return compiled;
     }
 
@@ -214,30 +202,9 @@ final class CompiledRequest {
         return field;
     }
 
-    /** A query that the plan does not keep. */
-    Query passing(JsonNode json) {
-        return uncounted(json).query();
-    }
-
     /** The query of a filter aggregation. */
     CompiledQuery filter(JsonNode json) {
         return filters.computeIfAbsent(json, this::compiled);
-    }
-
-    /** What its queries take, those of its aggregations included. The request and the schema are not its own. */
-    long memoryBytes() {
-        return Stream.concat(
-                                        Stream.concat(Stream.of(hitQuery.whole), rescorers.stream()),
-                                        filters.values().stream().map(CompiledQuery::query))
-                                .mapToLong(RamUsageEstimator::sizeOf)
-                                .sum()
-                        // A highlighted field has a query of its own, or the search's compiled again.
-                        * (1 + request.contents().highlights().size())
-                // A plan that is remembered claims them no more, so only a modest one may be.
-                + phraseBytes.get()
-                + candidates.stream().mapToLong(CompiledRequest::memoryBytes).sum()
-                + renderer.memoryBytes()
-                + (innerHits == null ? 0 : innerHits.memoryBytes());
     }
 
     long now() {
@@ -245,7 +212,7 @@ final class CompiledRequest {
         return nowMillis;
     }
 
-    /** Whether the same request may mean something else later. It is known once the plan has run. */
+    /** Whether the same request may mean something else later. It is known once the search has run. */
     boolean usesClock() {
         return usesClock;
     }

@@ -44,7 +44,6 @@ final class HitFields {
     private final List<ShownField> fromDocValues = new ArrayList<>();
     private final Map<String, ShownField> stored = new LinkedHashMap<>();
     private final Map<String, ShownField> fromSource = new LinkedHashMap<>();
-    private long memoryBytes;
 
     HitFields(HitContents contents, Schema schema, @Nullable MappedField collapse) {
         this.schema = schema;
@@ -75,12 +74,8 @@ final class HitFields {
         String format = pattern.format();
         long bytes = BYTES_PER_FIELD + (format == null ? 0L : (long) BYTES_PER_FORMAT_CHARACTER * format.length());
         RequestWork.claim(bytes);
-        memoryBytes += bytes;
-        return ShownField.of(field, format);
-    }
 
-    long memoryBytes() {
-        return memoryBytes;
+        return ShownField.of(field, format);
     }
 
     boolean isEmpty() {

@@ -47,20 +47,22 @@ final class HitFinder {
     /** And then this many times more. */
     private static final int MORE = 8;
 
-    private final CompiledRequest plan;
+    private final CompiledRequest compiled;
     private final SearchRequest request;
     private final ShardGroup group;
     private final @Nullable Hit after;
     private final @Nullable PageEnd pageEnd;
 
     /** With a scroll's last hit, the group is a single shard. */
-    HitFinder(CompiledRequest plan, ShardGroup group, @Nullable Hit after, boolean mixedSort) {
-        this.plan = plan;
-        this.request = plan.request;
+    HitFinder(CompiledRequest compiled, ShardGroup group, @Nullable Hit after, boolean mixedSort) {
+        this.compiled = compiled;
+        this.request = compiled.request;
         this.group = group;
         this.after = after;
-        if (after != null) this.pageEnd = new PageEnd(plan.sort, after);
-        else this.pageEnd = request.searchAfter().isEmpty() ? null : new PageEnd(plan.sort, searchAfter(), mixedSort);
+        if (after != null) this.pageEnd = new PageEnd(compiled.sort, after);
+        else
+            this.pageEnd =
+                    request.searchAfter().isEmpty() ? null : new PageEnd(compiled.sort, searchAfter(), mixedSort);
     }
 
     /** With a {@code _shard_doc} turned into a place among this shard's documents. */
@@ -69,7 +71,7 @@ final class HitFinder {
         for (int i = 0; i < values.size(); i++) {
             if (!request.sort().get(i).isShardDoc()) continue;
             // A number, or the 400 that any other sort key would give.
-            plan.sort.get(i).parse(values.get(i));
+            compiled.sort.get(i).parse(values.get(i));
             long shardDoc = values.get(i).asLong();
             values.set(i, IntNode.valueOf(placeOf((int) (shardDoc >> Integer.SIZE), (int) shardDoc)));
         }
@@ -108,7 +110,7 @@ final class HitFinder {
     }
 
     private Page page(int countLimit) throws IOException {
-        HitSearch search = new HitSearch(plan, group, plan.sort.isEmpty() ? Sort.RELEVANCE : sort(), pageEnd);
+        HitSearch search = new HitSearch(compiled, group, compiled.sort.isEmpty() ? Sort.RELEVANCE : sort(), pageEnd);
         Set<Hits> abandoned = EnumSet.noneOf(Hits.class);
         while (true) {
             Hits strategy = Planner.forHits(search, countLimit, abandoned);
@@ -130,20 +132,20 @@ final class HitFinder {
     }
 
     private Page collected(int countLimit) throws IOException {
-        if (plan.collapse != null)
+        if (compiled.collapse != null)
             return new Page(
                     collapsed(
-                            plan.collapse,
+                            compiled.collapse,
                             collector -> group.collect(
-                                    plan.hitQuery, pageEnd == null ? collector : pageEnd.onlyLater(collector))),
+                                    compiled.hitQuery, pageEnd == null ? collector : pageEnd.onlyLater(collector))),
                     null);
         if (pageEnd != null && !pageEnd.isExact()) {
             TopDocsCollector<?> collector = sorted(null, 0);
-            group.collect(plan.hitQuery, pageEnd.onlyLater(collector));
+            group.collect(compiled.hitQuery, pageEnd.onlyLater(collector));
             return new Page(hits(collector.topDocs().scoreDocs), null);
         }
         TopDocsCollector<?> collector = collector(countLimit);
-        group.collect(plan.hitQuery, collector);
+        group.collect(compiled.hitQuery, collector);
         TopDocs top = collector.topDocs();
         return new Page(hits(top.scoreDocs), top.totalHits);
     }
@@ -151,22 +153,22 @@ final class HitFinder {
     private Page ranked(Sort order) throws IOException {
         // A collector that has counted enough prepares to skip, which is wasted if it is shown every match anyway.
         TopDocsCollector<?> collector = collector(Integer.MAX_VALUE);
-        Object shown = plan.sort.isEmpty()
+        Object shown = compiled.sort.isEmpty()
                 ? (after == null ? null : after.score())
                 : (pageEnd == null ? null : pageEnd.values()[0]);
         CompetitiveMatches competitive = new CompetitiveMatches(group, order, shown, request.window(), collector);
-        boolean sawAll = group.rank(plan.hitQuery, competitive);
+        boolean sawAll = group.rank(compiled.hitQuery, competitive);
         competitive.finish();
         return new Page(hits(collector.topDocs().scoreDocs), sawAll ? exactly(competitive.seen()) : null);
     }
 
     private Page skipped(BestHits best) throws IOException {
-        MappedField field = plan.collapse;
+        MappedField field = compiled.collapse;
         if (field != null)
             return new Page(
                     amongTopMatches(best, SPARE, top -> collapsed(field, collector -> group.replay(top, collector))),
                     null);
-        List<Hit> hits = plan.sort.isEmpty()
+        List<Hit> hits = compiled.sort.isEmpty()
                 ? hits(best.byScore(request.window()))
                 : amongTopMatches(best, best.search().isSortedByScoreFirst() ? SPARE : 1, top -> {
                     TopDocsCollector<?> collector = collector(Integer.MAX_VALUE);
@@ -189,7 +191,7 @@ final class HitFinder {
             List<Hit> page = pager.apply(top);
             if (top.all() || page.size() == request.window()) return page;
             // The scores lie on a plateau, whose end may be thousands of matches away.
-            if (plan.collapse == null && Planner.scansQuickly(best.search())) break;
+            if (compiled.collapse == null && Planner.scansQuickly(best.search())) break;
         }
         throw new StrategyAbandoned("the first matches do not fill a page");
     }
@@ -204,13 +206,13 @@ final class HitFinder {
         if (limit == SearchRequest.COUNT_NONE) return 0;
         long total = 0;
         for (ShardScanner shard : group.shards) {
-            if (total <= limit) total += shard.count(plan.hitQuery, limit - total);
+            if (total <= limit) total += shard.count(compiled.hitQuery, limit - total);
         }
         return total;
     }
 
     TopDocsCollector<?> collector(int countLimit) {
-        if (plan.sort.isEmpty()) {
+        if (compiled.sort.isEmpty()) {
             ScoreDoc last = after == null ? null : new ScoreDoc(lastDocAmongTies(), after.score());
             return new TopScoreDocCollectorManager(request.window(), last, countLimit).newCollector();
         }
@@ -242,14 +244,14 @@ final class HitFinder {
     }
 
     private List<SortField> countedKeys(GrowingHold memory) {
-        List<SortField> keys = new ArrayList<>(plan.sort.size() + 2);
-        for (SortColumn column : plan.sort) keys.add(CountedTexts.field(column, memory));
+        List<SortField> keys = new ArrayList<>(compiled.sort.size() + 2);
+        for (SortColumn column : compiled.sort) keys.add(CountedTexts.field(column, memory));
         return keys;
     }
 
     private Sort sort() {
-        SortField[] fields = new SortField[plan.sort.size()];
-        for (int i = 0; i < fields.length; i++) fields[i] = plan.sort.get(i).field();
+        SortField[] fields = new SortField[compiled.sort.size()];
+        for (int i = 0; i < fields.length; i++) fields[i] = compiled.sort.get(i).field();
         return new Sort(fields);
     }
 
@@ -280,7 +282,7 @@ final class HitFinder {
         for (SearchGroup<Object> found :
                 Objects.requireNonNullElse(collector.getTopGroups(0), List.<SearchGroup<Object>>of())) {
             Object[] values = found.sortValues;
-            float score = plan.sort.isEmpty() ? (Float) values[0] : Float.NaN;
+            float score = compiled.sort.isEmpty() ? (Float) values[0] : Float.NaN;
             hits.add(hit(new FieldDoc((Integer) values[values.length - 1], score, values), found.groupValue));
         }
         return hits;
@@ -288,12 +290,12 @@ final class HitFinder {
 
     Hit hit(ScoreDoc found, @Nullable Object collapseKey) {
         float score = found.score;
-        List<@Nullable Object> sortValues = new ArrayList<>(plan.sort.size());
-        for (int i = 0; i < plan.sort.size(); i++) {
+        List<@Nullable Object> sortValues = new ArrayList<>(compiled.sort.size());
+        for (int i = 0; i < compiled.sort.size(); i++) {
             Object value = ((FieldDoc) found).fields[i];
             if (request.sort().get(i).isShardDoc())
                 sortValues.add((long) group.shardOf(found.doc).rank << Integer.SIZE | found.doc);
-            else sortValues.add(plan.sort.get(i).show(value));
+            else sortValues.add(compiled.sort.get(i).show(value));
             if (request.sort().get(i).field().equals(SortKey.SCORE)) score = (Float) value;
         }
         return new Hit(
@@ -311,7 +313,7 @@ final class HitFinder {
             return new Matches(total, atLeast, hits.getFirst().score(), hits);
         if (!request.trackScores()) return new Matches(total, atLeast, Float.NaN, hits);
         TopDocsCollector<?> highest = new TopScoreDocCollectorManager(1, 0).newCollector();
-        group.collect(plan.hitQuery, highest);
+        group.collect(compiled.hitQuery, highest);
         return new Matches(total, atLeast, highest.topDocs().scoreDocs[0].score, scored(hits));
     }
 
@@ -322,7 +324,7 @@ final class HitFinder {
         for (ShardScanner shard : group.shards) {
             ScoreDoc[] own =
                     scores.stream().filter(doc -> doc.shardIndex == shard.rank).toArray(ScoreDoc[]::new);
-            if (own.length > 0) TopFieldCollector.populateScores(own, shard, plan.hitQuery.whole);
+            if (own.length > 0) TopFieldCollector.populateScores(own, shard, compiled.hitQuery.whole);
         }
         return IntStream.range(0, hits.size())
                 .mapToObj(i -> hits.get(i).withScore(scores.get(i).score))

@@ -175,8 +175,4 @@ final class HitRenderer {
                         .toList());
         return node;
     }
-
-    long memoryBytes() {
-        return fields.memoryBytes();
-    }
 }

@@ -64,12 +64,6 @@ final class InnerHits {
         if (entries.put(name, entry) != null) throw InnerRequest.namedTwice(name);
     }
 
-    long memoryBytes() {
-        return entries.values().stream()
-                .mapToLong(entry -> entry.plan().memoryBytes() + entry.inner().memoryBytes())
-                .sum();
-    }
-
     boolean isEmpty() {
         return entries.isEmpty();
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.binary.Encoder;
 import io.sluice.index.document.Families;
 import io.sluice.index.document.StoredDocuments;
+import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.query.limit.OpenClauses;
 import io.sluice.query.limit.PhraseMemory;
@@ -57,9 +58,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Searches several shards as one. Any thread may call it.
  *
- * <p>It keeps what outlasts a refresh: compiled requests, and for each segment its looked-up terms, the matches of frequent filters,
- * facet columns, counts, totals, and the documents that could lead a repeated search. They are corrected for later changes. Scores
- * are never kept, since every checkpoint changes the statistics behind them.
+ * <p>The {@link Planner} chooses how. This class owns the {@linkplain Cache caches} that outlast a refresh, which are corrected for
+ * later changes. Scores are never kept, since every checkpoint changes the statistics behind them.
  */
 public final class LuceneSearch {
 
@@ -67,7 +67,7 @@ public final class LuceneSearch {
     private static final int MAX_PREFETCHED = 100;
 
     private final SearchLimits limits;
-    private final CompiledRequests plans;
+
     private final HitCaches keptHits;
     private final SegmentTerms terms;
     private final SegmentColumns columns;
@@ -86,7 +86,7 @@ public final class LuceneSearch {
 
     public LuceneSearch(MemoryLedger memory) {
         this.limits = new SearchLimits(memory.heapBytes());
-        this.plans = new CompiledRequests(memory);
+
         this.terms = new SegmentTerms(memory);
         this.kept = new CountCache(memory);
         this.keptHits = HitCaches.within(memory);
@@ -128,7 +128,7 @@ public final class LuceneSearch {
         // A scroll counts and aggregates on its first page only.
         boolean firstPage = task.after() == null;
         Aggregations aggregations = firstPage ? task.body().aggregations() : Aggregations.NONE;
-        TallyBucket root = aggregations.isEmpty() ? null : run.count(aggregations, plan -> plan.query);
+        TallyBucket root = aggregations.isEmpty() ? null : run.count(aggregations, compiled -> compiled.query);
         Matches matches = firstPage ? run.findAndCount(root, countLimit) : run.find(SearchRequest.COUNT_NONE);
         if (share == Share.WHOLE) matches = Candidates.fused(matches, request);
         List<Hit> hits = switch (share) {
@@ -140,15 +140,8 @@ public final class LuceneSearch {
         Encoder buckets = new Encoder();
         if (firstPage && !request.refinements().suggesters().isEmpty()) run.suggest(buckets);
         if (root != null) root.writeTo(buckets, share == Share.WHOLE);
-        boolean outdated = false;
-        for (var used : run.compiled.entrySet())
-            outdated |= plans.forgetIfOutdated(task, used.getKey(), used.getValue());
-        if (outdated) return run(task, shards, share, countLimit, cancellation);
-        // A scroll's later pages do not aggregate, so their plans have not shown whether they read the clock.
-        if (firstPage && !run.disabled.contains(Cache.PLANS))
-            run.compiled.forEach((index, plan) -> plans.remember(task, index, plan));
         boolean timeless = true;
-        for (CompiledRequest plan : run.compiled.values()) timeless &= !plan.usesClock();
+        for (CompiledRequest compiled : run.byIndex.values()) timeless &= !compiled.usesClock();
         List<ShardPlan> ran = new ArrayList<>(shards.size());
         for (Part part : run.byRank.values()) {
             ran.add(part.scanner.plan);
@@ -178,15 +171,15 @@ public final class LuceneSearch {
     /** One shard in one search. */
     private static final class Part {
         final Object identity;
-        final CompiledRequest plan;
+        final CompiledRequest compiled;
         final ShardScanner scanner;
         private @Nullable StoredDocuments documents;
         private InnerHits.@Nullable Finder innerHits;
         private @Nullable MatchedNames names;
 
-        Part(OpenShard shard, CompiledRequest plan, ShardScanner scanner) {
+        Part(OpenShard shard, CompiledRequest compiled, ShardScanner scanner) {
             this.identity = List.of(shard.index(), shard.reader().directory());
-            this.plan = plan;
+            this.compiled = compiled;
             this.scanner = scanner;
         }
 
@@ -201,25 +194,27 @@ public final class LuceneSearch {
         }
 
         boolean hasMatch(JsonNode query) throws IOException {
-            return scanner.count(new Conjunction(AnyLevel.of(plan.passing(query), plan.schema), false, null), 0) > 0;
+            return scanner.count(new Conjunction(AnyLevel.of(compiled.compile(query), compiled.schema), false, null), 0)
+                    > 0;
         }
 
         Hit fetch(Hit hit, CancellationCheck cancellation) throws IOException {
             Explanation explanation =
-                    plan.request.contents().explain() ? scanner.explain(plan.query.whole, hit.doc()) : null;
+                    compiled.request.contents().explain() ? scanner.explain(compiled.query.whole, hit.doc()) : null;
             return fetch(hit, explanation, cancellation);
         }
 
         private Hit fetch(Hit hit, @Nullable Explanation explanation, CancellationCheck cancellation)
                 throws IOException {
-            byte[] json = plan.renderer.render(hit, scanner.getIndexReader(), documents(), explanation, cancellation);
-            if (!plan.named.isEmpty()) {
+            byte[] json =
+                    compiled.renderer.render(hit, scanner.getIndexReader(), documents(), explanation, cancellation);
+            if (!compiled.named.isEmpty()) {
                 if (names == null) names = new MatchedNames(scanner);
-                json = names.added(plan, json, hit.doc());
+                json = names.added(compiled, json, hit.doc());
             }
-            if (plan.innerHits == null) return hit.withJson(json);
+            if (compiled.innerHits == null) return hit.withJson(json);
             if (innerHits == null) innerHits = new InnerHits.Finder(scanner, documents(), cancellation);
-            return hit.withJson(innerHits.added(plan.innerHits, json, hit.doc()));
+            return hit.withJson(innerHits.added(compiled.innerHits, json, hit.doc()));
         }
     }
 
@@ -230,7 +225,7 @@ public final class LuceneSearch {
         private final OpenClauses open;
         private final Techniques disabled;
         private int largestSegment;
-        private final Map<IndexRef, CompiledRequest> compiled = new LinkedHashMap<>();
+        private final Map<IndexRef, CompiledRequest> byIndex = new LinkedHashMap<>();
         private final Map<Integer, Part> byRank = new LinkedHashMap<>();
 
         /** They are claimed only once. Each helper would open them for itself, and each waiting shard keep its own. */
@@ -247,21 +242,22 @@ public final class LuceneSearch {
                 IndexTermStates indexTerms = disabled.contains(Cache.TERMS)
                         ? IndexTermStates.uncached()
                         : termsByIndex.computeIfAbsent(shard.index().uuid(), keptHits.terms()::indexTerms);
-                ShardPlan plan = new ShardPlan(disabled);
+                ShardPlan shardPlan = new ShardPlan(disabled);
                 ShardScanner scanner = new ShardScanner(
-                        shard.rank(), shard.reader(), plan, indexTerms, keptHits, columns, open, cancellation);
-                filters.attachTo(scanner, open, plan);
+                        shard.rank(), shard.reader(), shardPlan, indexTerms, keptHits, columns, open, cancellation);
+                filters.attachTo(scanner, open, shardPlan);
                 scanner.setSimilarity(shard.schema().similarity());
                 for (LeafReaderContext segment : scanner.getLeafContexts())
                     largestSegment = Math.max(largestSegment, segment.reader().maxDoc());
                 byRank.put(
                         shard.rank(),
-                        new Part(
-                                shard,
-                                compiled.computeIfAbsent(
-                                        shard.index(), index -> plans.of(task, index, shard.schema(), plan)),
-                                scanner));
+                        new Part(shard, byIndex.computeIfAbsent(shard.index(), _ -> compile(shard)), scanner));
             }
+        }
+
+        private CompiledRequest compile(OpenShard shard) {
+            Schema schema = request.contents().hiddenSource() ? shard.schema().hidingNothing() : shard.schema();
+            return new CompiledRequest(request, shard.index(), schema, task.nowMillis());
         }
 
         /** @param facets the bucket of the aggregations, if there are any */
@@ -270,7 +266,7 @@ public final class LuceneSearch {
             if (strategy == Total.FROM_HITS) return find(countLimit);
             TallyBucket counted = strategy == Total.FROM_FACETS
                     ? Objects.requireNonNull(facets)
-                    : count(Aggregations.NONE, plan -> plan.hitQuery);
+                    : count(Aggregations.NONE, compiled -> compiled.hitQuery);
             for (Part part : byRank.values()) part.scanner.plan.onUsed(strategy);
             Matches matches = find(SearchRequest.COUNT_NONE);
             return new Matches(counted.count(), matches.maxScore(), matches.hits());
@@ -284,7 +280,7 @@ public final class LuceneSearch {
             cancellation.hold(AggregationPhase.bindingBytes(aggregations, byRank.size()));
             AggregationPhase aggregationPhase = new AggregationPhase(aggregations, root, workspace, kept, this::lend);
             for (Part part : byRank.values()) {
-                Conjunction query = queries.apply(part.plan);
+                Conjunction query = queries.apply(part.compiled);
                 Facets strategy = Planner.forFacets(part.scanner, query, request.window() > 0);
                 part.scanner.plan.onUsed(strategy);
                 MatchList few = part.scanner.listFor(Facets.MATCH_LIST, query);
@@ -332,7 +328,7 @@ public final class LuceneSearch {
             long matches = root.count();
             AggregationPhase aggregationPhase = new AggregationPhase(aggregations, root, workspace, kept, this::lend);
             for (Part part : byRank.values()) {
-                Query everything = part.plan.everything;
+                Query everything = part.compiled.everything;
                 Scope scope = scope(part, everything, Long.MAX_VALUE, workspace);
                 if (part.scanner.plan.allows(Facets.SCAN)) aggregationPhase.add(part.identity, scope, everything, true);
                 else countInLucene(part, aggregations.bind(scope, true), everything, root);
@@ -352,19 +348,19 @@ public final class LuceneSearch {
         }
 
         private Scope scope(Part part, Query counted, long candidates, Workspace workspace) {
-            CompiledRequest plan = part.plan;
+            CompiledRequest compiled = part.compiled;
             return new Scope(
-                    plan.index.name(),
-                    plan.schema,
+                    compiled.index.name(),
+                    compiled.schema,
                     counted,
                     part.scanner.conditions(),
                     candidates,
-                    new OpenFilters(plan, part.scanner, () -> hasLargeFilters = true)::compile,
-                    plan::now,
+                    new OpenFilters(compiled, part.scanner, () -> hasLargeFilters = true)::compile,
+                    compiled::now,
                     terms,
                     workspace,
                     cancellation::check,
-                    hits -> new BucketHits(new CompiledRequest(hits, plan), counted, part.scanner, cancellation),
+                    hits -> new BucketHits(new CompiledRequest(hits, compiled), counted, part.scanner, cancellation),
                     Families.ROOT);
         }
 
@@ -372,7 +368,7 @@ public final class LuceneSearch {
             List<SuggestShard> shards = new ArrayList<>();
             for (Part part : byRank.values())
                 shards.add(new SuggestShard(
-                        part.plan.schema,
+                        part.compiled.schema,
                         part.scanner.getIndexReader(),
                         part::hasMatch,
                         part::render,
@@ -384,20 +380,20 @@ public final class LuceneSearch {
             cancellation.enter(CancellationCheck.Step.FIND);
             List<Matches> found = new ArrayList<>();
             boolean hasValues = !request.sort().isEmpty() || request.collapse() != null;
-            for (CompiledRequest plan : compiled.values()) {
-                for (List<ShardScanner> shards : groups(plan)) {
+            for (CompiledRequest compiled : byIndex.values()) {
+                for (List<ShardScanner> shards : groups(compiled)) {
                     if (request.fusing() != null) {
-                        found.add(CandidateFinder.find(plan, shards, countLimit));
+                        found.add(CandidateFinder.find(compiled, shards, countLimit));
                         continue;
                     }
                     long docs = 0;
                     for (ShardScanner shard : shards)
                         docs += shard.getIndexReader().maxDoc();
-                    cancellation.hold(Math.min(plan.request.window(), docs)
+                    cancellation.hold(Math.min(compiled.request.window(), docs)
                             * Hit.memoryBytes(request.sort().size()));
                     try (ShardGroup group = new ShardGroup(shards)) {
-                        Matches first = new HitFinder(plan, group, task.after(), task.mixedSort()).find(countLimit);
-                        found.add(RescorePhase.of(first, plan, shards.getFirst(), request.window()));
+                        Matches first = new HitFinder(compiled, group, task.after(), task.mixedSort()).find(countLimit);
+                        found.add(RescorePhase.of(first, compiled, shards.getFirst(), request.window()));
                     }
                     // Every group's hits are kept until they are merged.
                     if (hasValues)
@@ -412,14 +408,14 @@ public final class LuceneSearch {
             return best;
         }
 
-        private List<List<ShardScanner>> groups(CompiledRequest plan) {
-            long room = HitFinder.needsSingleShards(request, task.after()) || !plan.rescorers.isEmpty()
+        private List<List<ShardScanner>> groups(CompiledRequest compiled) {
+            long room = HitFinder.needsSingleShards(request, task.after()) || !compiled.rescorers.isEmpty()
                     ? -1
                     : IndexWriter.MAX_DOCS;
             List<List<ShardScanner>> groups = new ArrayList<>();
             long docs = 0;
             for (Part part : byRank.values()) {
-                if (!part.plan.equals(plan)) continue;
+                if (!part.compiled.equals(compiled)) continue;
                 docs += part.scanner.getIndexReader().maxDoc();
                 if (groups.isEmpty() || docs > room) {
                     groups.add(new ArrayList<>());

@@ -6,6 +6,7 @@ import io.sluice.query.clause.KnownTerms;
 import io.sluice.query.knn.QuickFilters;
 import io.sluice.query.limit.OpenClauses;
 import io.sluice.query.pattern.Expansions;
+import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
@@ -166,11 +167,20 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
         plan.onUsed(strategy);
         return switch (strategy) {
             case MATCH_LIST -> Objects.requireNonNull(shortlist).size();
-            case SCAN ->
-                io.sluice.search.total.Total.of(
-                        conditionOf(query), conditions(), limit, caches.totals(), cancellation::check);
+            case SCAN -> countByScanning(conditionOf(query), limit);
             default -> countInLucene(query.whole, limit);
         };
+    }
+
+    private long countByScanning(Condition matching, long limit) throws IOException {
+        MatchBatch batch = new MatchBatch();
+        long count = 0;
+        for (int i = 0; i < leafContexts.size() && count <= limit; i++) {
+            LeafReaderContext segment = leafContexts.get(i);
+            count += new Scan(matching, segment, 0, segment.reader().maxDoc(), cancellation::check)
+                    .count(limit - count, batch);
+        }
+        return count;
     }
 
     private long countInLucene(Query query, long limit) throws IOException {

@@ -100,8 +100,7 @@ public sealed interface Technique {
     enum Cache implements Technique {
         /** Parsed request bodies. They are parsed before any index is known, so only a request can turn this off. */
         BODIES,
-        /** Compiled queries. */
-        PLANS,
+
         /** Whole answers of a node, for one checkpoint. */
         RESULTS,
         /** Where terms are in each segment. The next four are kept beside these, and are off with it. */
@@ -112,12 +111,12 @@ public sealed interface Technique {
         NOTES,
         /** A field's terms, for fuzzy words and to rule terms out of small segments. */
         VOCABULARIES,
+        /** The lengths of much-scored fields, from which postings get their impacts. */
         NORMS,
         /** The match lists of recent searches. */
         LISTINGS,
-        TOTALS,
+        /** The documents that came near the page of a recent search by {@link Hits#TOP_SCORES}. */
         FINALISTS,
-        WALKS,
         /** The matches of frequent clauses that are left to Lucene. */
         FILTERS,
         /** Packed numbers. */

@@ -16,6 +16,7 @@ import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.column.Thresholds;
 import io.sluice.search.match.Conditions;
 import io.sluice.search.plan.ShardPlan;
+import io.sluice.search.plan.StrategyAbandoned;
 import io.sluice.search.plan.Techniques;
 import io.sluice.search.term.ShardTermStates;
 import io.sluice.search.term.TermCache;
@@ -52,6 +53,7 @@ import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.TopFieldCollectorManager;
 import org.apache.lucene.search.TopScoreDocCollectorManager;
 import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -157,7 +159,8 @@ class BestHitsTest {
         List<Query> filters = some(Draws::filter);
         List<Query> exclusions = RANDOM.nextInt(5) == 0 ? List.of(filter()) : List.of();
         int wanted = pick(1, 10, 10, 150);
-        ScoreDoc[] found = BestScores.find(words, shard(searcher, filters, exclusions), wanted, kept, () -> {});
+        ScoreDoc[] found = unlessAbandoned(
+                () -> BestScores.find(words, shard(searcher, filters, exclusions), wanted, kept, () -> {}));
         if (found == null) return false;
         Query whole = whole(words, filters, exclusions);
         var everyMatch = new TopScoreDocCollectorManager(wanted, Integer.MAX_VALUE);
@@ -169,7 +172,7 @@ class BestHitsTest {
 
     @Test
     void contendersHoldThePageOfASort() throws IOException {
-        SortWalkCache walks = new SortWalkCache(new MemoryLedger(16L << 30));
+
         int taken = 0;
         for (int round = 0; round < ROUNDS; round++) {
             Sort sort = RANDOM.nextBoolean() ? new Sort(sortField()) : new Sort(sortField(), sortField());
@@ -182,7 +185,8 @@ class BestHitsTest {
                                 whole, new TopFieldCollectorManager(sort, wanted, after, Integer.MAX_VALUE))
                         .scoreDocs;
                 ValueOrder order = ValueOrder.of(sort, after == null ? null : after.fields[0], filters);
-                int[] contenders = BestValues.find(order, shard(searcher, filters, List.of()), wanted, walks, () -> {});
+                int[] contenders = unlessAbandoned(
+                        () -> BestValues.find(order, shard(searcher, filters, List.of()), wanted, () -> {}));
                 if (contenders != null) {
                     taken++;
                     List<Integer> docs = Arrays.stream(contenders).boxed().toList();
@@ -215,7 +219,8 @@ class BestHitsTest {
             List<Query> filters = some(Draws::filter);
             Query whole = whole(MatchAllDocsQuery.INSTANCE, filters, List.of());
             int wanted = pick(1, 10, 40);
-            int[] contenders = BestKeywords.find(sort, shard(searcher, filters, List.of()), wanted, () -> {});
+            int[] contenders = unlessAbandoned(
+                    () -> BestKeywords.find(sort, shard(searcher, filters, List.of()), wanted, () -> {}));
             if (contenders == null) continue;
             taken++;
             ScoreDoc[] expected =
@@ -237,6 +242,14 @@ class BestHitsTest {
                 filters,
                 exclusions);
         return List.of(new CompetingShard(searcher, termStates, 0, accessFilter));
+    }
+
+    private static <T> T unlessAbandoned(IOSupplier<T> strategy) throws IOException {
+        try {
+            return strategy.get();
+        } catch (StrategyAbandoned _) {
+            return null;
+        }
     }
 
     private static Query whole(Query scored, List<Query> filters, List<Query> exclusions) {

@@ -350,7 +350,7 @@ public final class LocalSearcher implements ShardSearcher {
                 taken::release);
     }
 
-    /** Each index's plan parses its aliases' filter. */
+    /** Compiling the request for an index parses its aliases' filter. */
     private static void holdFilters(TakenViews taken, LongConsumer hold) {
         Set<IndexRef> seen = new HashSet<>();
         for (OpenShard shard : taken.open) {

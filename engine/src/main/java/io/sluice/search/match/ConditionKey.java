@@ -1,6 +1,5 @@
-package io.sluice.search.total;
+package io.sluice.search.match;
 
-import io.sluice.search.match.Condition;
 import io.sluice.search.term.ShardTerm;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,11 +32,8 @@ record ConditionKey(int shard, List<Object> parts) {
             case Condition.HasTerm(ShardTerm term) -> parts.add(term.term());
             case Condition.InRange range -> parts.add(range.range());
             case Condition.Everything everything -> parts.add(everything);
-            case Condition.Other other ->
-                isPhrase(other) && parts.add(other.weight().getQuery());
-            case Condition.Listed _, Condition.Hinted _ -> false;
-            case Condition.HasChild(String level, String path, Condition child) ->
-                parts.add(List.of(level, path)) && add(child, parts);
+            case Condition.Other other -> other.weight().getQuery() instanceof PhraseQuery phrase && parts.add(phrase);
+            case Condition.Listed _, Condition.Hinted _, Condition.HasChild _ -> false;
             case Condition.Any any -> parts.add(Group.ANY) && addAll(any.members(), parts);
             case Condition.All all ->
                 parts.add(Group.ALL) && addAll(all.required(), parts) && addAll(all.excluded(), parts);
@@ -50,10 +46,6 @@ record ConditionKey(int shard, List<Object> parts) {
             if (!add(member, parts)) return false;
         }
         return true;
-    }
-
-    static boolean isPhrase(Condition condition) {
-        return condition instanceof Condition.Other other && other.weight().getQuery() instanceof PhraseQuery;
     }
 
     long bytes() {

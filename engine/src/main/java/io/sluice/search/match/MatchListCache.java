@@ -1,4 +1,4 @@
-package io.sluice.search.total;
+package io.sluice.search.match;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.index.reader.Changes;
@@ -8,9 +8,6 @@ import io.sluice.index.reader.Position;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.search.column.Thresholds;
-import io.sluice.search.match.Condition;
-import io.sluice.search.match.DocLists;
-import io.sluice.search.match.MatchList;
 import io.sluice.search.plan.Technique.Cache;
 import io.sluice.search.term.ShardTermStates;
 import java.io.IOException;
@@ -68,8 +65,7 @@ public final class MatchListCache {
         boolean costly = termStates.plan().allows(Cache.LISTINGS)
                 && !segments.isEmpty()
                 && MatchList.bound(condition, termStates.largest()) >= leastDocs;
-        ConditionKey conditionKey =
-                costly && isOfOneDocument(condition) ? ConditionKey.of(termStates.identity(), condition) : null;
+        ConditionKey conditionKey = costly ? ConditionKey.of(termStates.identity(), condition) : null;
         Entry entry = conditionKey == null ? null : lists.getIfPresent(conditionKey);
         if (entry != null) termStates.plan().onUsed(Cache.LISTINGS);
         if (entry != null && entry.moreThan >= most) return null;
@@ -113,17 +109,5 @@ public final class MatchListCache {
         }
         return DocLists.replaced(
                 part.docs, changed, matching, condition.open(segment, live).keep(matching, live));
-    }
-
-    /** Whether a document can begin or cease to match only by a change to itself. */
-    private static boolean isOfOneDocument(Condition condition) {
-        return switch (condition) {
-            case Condition.HasTerm _, Condition.InRange _, Condition.Everything _ -> true;
-            case Condition.Any any -> any.members().stream().allMatch(MatchListCache::isOfOneDocument);
-            case Condition.All all ->
-                all.required().stream().allMatch(MatchListCache::isOfOneDocument)
-                        && all.excluded().stream().allMatch(MatchListCache::isOfOneDocument);
-            default -> ConditionKey.isPhrase(condition);
-        };
     }
 }

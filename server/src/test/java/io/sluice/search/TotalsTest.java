@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The same searches come at each checkpoint while their matches fall through the limit and rise again. */
-class KeptTotalsTest {
+class TotalsTest {
     private static final int ITEMS = 3_000;
     private static final List<Integer> LIMITS = List.of(150, 400, 1_000);
 
