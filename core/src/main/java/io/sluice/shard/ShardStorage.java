@@ -1,6 +1,7 @@
 package io.sluice.shard;
 
 import io.sluice.id.CheckpointId;
+import io.sluice.load.DiskReserve;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -56,6 +57,17 @@ public interface ShardStorage {
 
     /** Tells a primary the worst of its copies' nodes, which only its merges can relieve. It does not block. */
     default void onCopiesCrowding(Crowding worst) {}
+
+    /**
+     * How much of this node's disk was lately free beyond its {@link DiskReserve}, which may be negative. Null if that is unknown, or
+     * the disk is {@linkplain DiskReserve#isExhausted exhausted}. It does not block.
+     */
+    default @Nullable Long spareDiskBytes() {
+        return null;
+    }
+
+    /** Tells a primary which of the nodes that may take over has the least disk to spare, if any has said. It does not block. */
+    default void onTightestReplica(@Nullable ReplicaDisk replica) {}
 
     /** The oldest checkpoint that a reader still holds, or {@link CheckpointId#NONE}. It does not block. */
     CheckpointId oldestInUse();

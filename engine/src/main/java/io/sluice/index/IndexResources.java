@@ -3,10 +3,13 @@ package io.sluice.index;
 import com.sun.management.OperatingSystemMXBean;
 import io.sluice.capacity.LowPriority;
 import io.sluice.index.codec.checked.ResidentMemory;
+import io.sluice.index.folder.DiskHeadroom;
 import io.sluice.index.folder.DiskRoom;
+import io.sluice.index.folder.DiskSpace;
 import io.sluice.index.folder.FileAudit;
 import io.sluice.index.reader.SegmentMemory;
 import io.sluice.index.writer.MergeLanes;
+import io.sluice.load.DiskReserve;
 import io.sluice.memory.MemoryLedger;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -36,6 +39,7 @@ public final class IndexResources implements AutoCloseable {
     private final ExecutorService releaser;
     private final ExecutorService pager = Executors.newSingleThreadExecutor(daemons("page-in"));
     private final DiskRoom room = new DiskRoom();
+    private final DiskHeadroom headroom = new DiskHeadroom();
     private final SegmentMemory segmentMemory;
     private final ResidentMemory resident;
     private final Set<FileAudit> audits = ConcurrentHashMap.newKeySet();
@@ -91,6 +95,7 @@ public final class IndexResources implements AutoCloseable {
         this.limits = limits;
         long pause = limits.auditInterval().toMillis();
         watcher.scheduleWithFixedDelay(() -> audits.forEach(FileAudit::watch), pause, pause, TimeUnit.MILLISECONDS);
+        watcher.scheduleWithFixedDelay(headroom::measure, pause, pause, TimeUnit.MILLISECONDS);
         watcher.scheduleWithFixedDelay(room::retryAll, pause, pause, TimeUnit.MILLISECONDS);
         watcher.scheduleWithFixedDelay(resident::makeRoom, pause, pause, TimeUnit.MILLISECONDS);
         Duration grace = limits.auditInterval().multipliedBy(AUDITS_LEFT_TO_A_RESTART);
@@ -143,6 +148,10 @@ public final class IndexResources implements AutoCloseable {
         return room;
     }
 
+    public DiskHeadroom headroom() {
+        return headroom;
+    }
+
     Set<FileAudit> audits() {
         return audits;
     }
@@ -168,13 +177,22 @@ public final class IndexResources implements AutoCloseable {
      * @param pagedInBytes segments of this size or more are read into memory ahead of a copy's first searches
      * @param unreadFromBytes segments of this size or more are served after a restart without being read first
      */
-    record Limits(long pagedInBytes, long maxSegmentBytes, Duration auditInterval, long unreadFromBytes) {
+    record Limits(
+            long pagedInBytes,
+            long maxSegmentBytes,
+            Duration auditInterval,
+            long unreadFromBytes,
+            DiskSpace.Gauge disk) {
+        Limits(long pagedInBytes, long maxSegmentBytes, Duration auditInterval, long unreadFromBytes) {
+            this(pagedInBytes, maxSegmentBytes, auditInterval, unreadFromBytes, DiskSpace::of);
+        }
+
         Limits(long pagedInBytes, long maxSegmentBytes, Duration auditInterval) {
             this(pagedInBytes, maxSegmentBytes, auditInterval, 16 << 20);
         }
 
         static Limits standard() {
-            return new Limits(32 << 20, 5L << 30, Duration.ofSeconds(2));
+            return new Limits(32 << 20, DiskReserve.MAX_SEGMENT_BYTES, Duration.ofSeconds(2));
         }
     }
 }

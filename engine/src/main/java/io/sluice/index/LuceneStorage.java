@@ -2,6 +2,7 @@ package io.sluice.index;
 
 import io.sluice.binary.CorruptDataException;
 import io.sluice.id.CheckpointId;
+import io.sluice.index.folder.DiskHeadroom;
 import io.sluice.index.folder.DiskRoom;
 import io.sluice.index.folder.FileAudit;
 import io.sluice.index.folder.FileIntake;
@@ -13,10 +14,12 @@ import io.sluice.index.reader.CheckpointReader;
 import io.sluice.index.reader.ReaderState;
 import io.sluice.index.reader.SegmentCores;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.load.DiskReserve;
 import io.sluice.shard.CommitPoint;
 import io.sluice.shard.Crowding;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.PrimaryLink;
+import io.sluice.shard.ReplicaDisk;
 import io.sluice.shard.ShardStorage;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,6 +44,7 @@ public final class LuceneStorage implements ShardStorage {
     private final IndexResources resources;
     private final Consumer<IOException> onDamage;
     private final ShardFolder folder;
+    private final DiskHeadroom.Share headroom;
     private final FileIntake intake;
     private final FileAudit audit;
     private final SegmentCores cores;
@@ -55,7 +59,12 @@ public final class LuceneStorage implements ShardStorage {
     private LuceneStorage(Path path, IndexResources resources, Consumer<IOException> onDamage) throws IOException {
         this.resources = resources;
         this.onDamage = onDamage;
-        this.folder = new ShardFolder(path, resources.releaser(), resources.resident());
+        this.folder = new ShardFolder(
+                path,
+                resources.releaser(),
+                resources.resident(),
+                resources.limits().disk());
+        this.headroom = resources.headroom().open(folder);
         this.intake = new FileIntake(folder, resources.limits().unreadFromBytes());
         this.audit = new FileAudit(folder, this::withdraw);
         this.cores = new SegmentCores(folder, resources.segmentMemory());
@@ -113,7 +122,11 @@ public final class LuceneStorage implements ShardStorage {
                                 audit,
                                 resources.mergeLanes(),
                                 resources.room(),
-                                resources.limits().maxSegmentBytes()));
+                                headroom,
+                                Math.min(
+                                        resources.limits().maxSegmentBytes(),
+                                        DiskReserve.maxSegmentBytes(
+                                                folder.space().totalBytes()))));
                 writer = opened;
                 lastWriterTerm = term;
                 opened.markerFiles().inherit(start.files());
@@ -178,6 +191,7 @@ public final class LuceneStorage implements ShardStorage {
             for (IndexFile file : commitPoint.files()) folder.keep(file.name());
             lastServed = id;
             views.serve(id, commitPoint.maxSeqNo(), next);
+            headroom.onServed(commitPoint.files(), commitPoint.maxSeqNo());
         }
     }
 
@@ -244,6 +258,21 @@ public final class LuceneStorage implements ShardStorage {
     }
 
     @Override
+    public @Nullable Long spareDiskBytes() {
+        return headroom.spareBytesToReport();
+    }
+
+    @Override
+    public void onTightestReplica(@Nullable ReplicaDisk replica) {
+        headroom.onTightestReplica(replica);
+    }
+
+    /** Where its primary reserves room for writes. */
+    public DiskHeadroom.Share headroom() {
+        return headroom;
+    }
+
+    @Override
     public CheckpointId oldestInUse() {
         return views.oldestInUse();
     }
@@ -251,6 +280,7 @@ public final class LuceneStorage implements ShardStorage {
     @Override
     public void close() throws IOException {
         resources.audits().remove(audit);
+        headroom.close();
         synchronized (writerLock) {
             try {
                 IOUtils.close(writer);

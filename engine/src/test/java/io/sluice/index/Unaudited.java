@@ -1,6 +1,7 @@
 package io.sluice.index;
 
 import io.sluice.index.codec.checked.ResidentMemory;
+import io.sluice.index.folder.DiskSpace;
 import java.time.Duration;
 
 /** For tests in which only a read may find damage. */
@@ -14,5 +15,11 @@ public final class Unaudited {
 
     public static IndexResources resources(ResidentMemory resident) {
         return new IndexResources(new IndexResources.Limits(1 << 20, 1 << 30, Duration.ofDays(1)), resident);
+    }
+
+    /** The same, on a disk whose size the test decides. */
+    public static IndexResources resources(DiskSpace.Gauge disk) {
+        return new IndexResources(
+                new IndexResources.Limits(1 << 20, 1 << 30, Duration.ofDays(1), 16 << 20, disk), ResidentMemory.NONE);
     }
 }

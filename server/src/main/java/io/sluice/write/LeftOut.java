@@ -1,40 +1,32 @@
 package io.sluice.write;
 
 import java.io.IOException;
-import java.util.Objects;
 import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The marker of a document that a rebuild left out. It has the version before that document's, so it stops older writes. Nobody has
- * deleted the id, so the marker has a name of its own, which a {@link Lineage} carries as it does any id.
+ * deleted the id, so the marker has a {@link MarkerScope} of its own. A {@link Lineage} carries it as it does any marker.
  */
 public final class LeftOut {
     private LeftOut() {}
-
-    public static String nameOf(String id) {
-        return "\uFFFF\1" + id;
-    }
 
     /** As {@link Lineage#markerAgainst}, with these markers too. */
     public static @Nullable Document markerAgainst(
             Lineage lineage,
             Operation write,
             @Nullable Document current,
-            IOFunction<String, @Nullable Document> markers)
+            IOFunction<MarkerKey, @Nullable Document> markers)
             throws IOException {
-        Document carried = lineage.markerAgainst(write, current, markers);
+        Document carried = lineage.markerAgainst(write, MarkerScope.DOCUMENT, current, markers);
         WriteCondition condition = write.condition();
         // An index that was rebuilt at feature level 1 has no lineage, and may have left documents out all the same.
         if (lineage.sourceUuid().isEmpty() && !condition.isExternal()) return carried;
         boolean lives = current != null && !current.deleted();
         if (lives && (carried != null || lineage.merged().isEmpty())) return carried;
 
-        String name = nameOf(write.id());
-        Document own = lives ? null : markers.apply(name);
-        var renamed =
-                new Operation(name, Objects.requireNonNullElse(write.routing(), write.id()), condition, write.action());
-        Document leftOut = lineage.markerAgainst(renamed, lives ? current : own, markers);
+        Document own = lives ? null : markers.apply(new MarkerKey(MarkerScope.LEFT_OUT, write.id()));
+        Document leftOut = lineage.markerAgainst(write, MarkerScope.LEFT_OUT, lives ? current : own, markers);
         if (leftOut == null) leftOut = own;
         if (leftOut == null) return carried;
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * What an index that a rebuild made knows of the indices before it.
  *
  * <p>An id has a version of its own in each shard. Where a rebuild brings several shards into one, a single delete marker could keep only
- * one of those, and a document would hide it. So such a target <i>carries</i> each marker under a name that also says which shard it came
+ * one of those, and a document would hide it. So such a target <i>carries</i> each marker in a {@link MarkerScope} that says which shard it came
  * from, and a write meets the one that its routing key would have led to. They are logged, stored, copied and expired as any marker is.
  *
  * @param sourceUuid of the index that it was made from, or empty
@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 public record Lineage(String sourceUuid, List<Routing.Spread> merged) {
 
     public static final Lineage NONE = new Lineage("", List.of());
-
-    /** Unicode reserves U+FFFF for a program's own use, so no text that it is sent has one. */
-    private static final String CARRIED = "\uFFFF\0";
 
     public static Lineage of(IndexMetadata index) {
         IndexOrigin origin = index.origin();
@@ -116,21 +113,16 @@ public record Lineage(String sourceUuid, List<Routing.Spread> merged) {
         return spread.shardOf(Objects.requireNonNullElse(write.routing(), write.id()));
     }
 
-    public static String carriedName(Routing.Spread spread, int shard, String id) {
-        return CARRIED + spread.text() + " " + shard + " " + id;
-    }
-
-    public static boolean isCarriedName(String id) {
-        return id.startsWith(CARRIED);
-    }
-
     /**
-     * The carried marker that decides a write, or null if what the shard has under its id does.
+     * The carried marker of that kind that decides a write, or null if what the shard has under its id does.
      *
      * @param current the document or marker with its id, if there is one
      */
     public @Nullable Document markerAgainst(
-            Operation write, @Nullable Document current, IOFunction<String, @Nullable Document> markers)
+            Operation write,
+            MarkerScope kind,
+            @Nullable Document current,
+            IOFunction<MarkerKey, @Nullable Document> markers)
             throws IOException {
         if (merged.isEmpty()) return null;
         Document live = current == null || current.deleted() ? null : current;
@@ -138,7 +130,8 @@ public record Lineage(String sourceUuid, List<Routing.Spread> merged) {
         Document found = null;
         for (Routing.Spread spread : merged) {
             if (live != null && sharedAShard(spread, write, live)) continue;
-            Document marker = markers.apply(carriedName(spread, shardOf(write, spread), write.id()));
+            Document marker =
+                    markers.apply(new MarkerKey(kind.carriedFrom(spread, shardOf(write, spread)), write.id()));
             if (marker == null || marker.revision().version() <= highest) continue;
             highest = marker.revision().version();
             found = new Document(write.id(), marker.revision(), null, null);

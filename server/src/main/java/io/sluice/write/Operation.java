@@ -3,6 +3,7 @@ package io.sluice.write;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import io.sluice.script.Script;
 import java.util.ArrayList;
@@ -50,7 +51,12 @@ public record Operation(String id, @Nullable String routing, WriteCondition cond
             boolean byQuery)
             implements Change {}
 
-    public record Delete() implements Action {}
+    /** In any scope but a document's, it only writes a marker. */
+    public record Delete(MarkerScope scope) implements Action {
+        public Delete() {
+            this(MarkerScope.DOCUMENT);
+        }
+    }
 
     /** Reads the latest write if it is {@code realtime}, and otherwise the published checkpoint. */
     public record Get(boolean realtime) implements Action {}
@@ -90,17 +96,26 @@ public record Operation(String id, @Nullable String routing, WriteCondition cond
     }
 
     private static Operation readFrom(Decoder in, @Nullable Operation previous) {
+        String id = in.string();
+        String routing = in.optionalString();
+        WriteCondition condition = WriteCondition.readFrom(in);
+        int action = in.count();
+        if (action == 2 && condition.isOfRebuild()) {
+            MarkerKey key = LegacyDeletes.keyOf(id, routing);
+            return new Operation(key.id(), routing, condition, new Delete(key.scope()));
+        }
         return new Operation(
-                in.string(),
-                in.optionalString(),
-                WriteCondition.readFrom(in),
-                switch (in.count()) {
+                id,
+                routing,
+                condition,
+                switch (action) {
                     case 0 -> new Index(in.bytes());
                     case 1 -> new Update(in.bytes(), in.optional(Decoder::bytes), in.flag(), in.flag());
                     case 2 -> new Delete();
                     case 3 -> new Get(in.flag());
                     case 4 -> readScripted(Script.readFrom(in), in);
                     case 5 -> readScripted(scriptOf(previous), in);
+                    case 6 -> new Delete(MarkerScope.readFrom(in));
                     default -> throw new CorruptDataException("unknown operation");
                 });
     }
@@ -129,7 +144,11 @@ public record Operation(String id, @Nullable String routing, WriteCondition cond
     }
 
     private void writeTo(Encoder out, @Nullable Operation previous) {
-        condition.writeTo(out.string(id).optionalString(routing));
+        boolean ofRebuild = action instanceof Delete && condition.isOfRebuild();
+        boolean legacy = ofRebuild && out.version() < Formats.FIRST_TAGGED;
+        if (legacy) out.string(LegacyDeletes.idFor(key())).optionalString(LegacyDeletes.routingFor(key(), routing));
+        else out.string(id).optionalString(routing);
+        condition.writeTo(out);
         switch (action) {
             case Index index -> out.number(0).bytes(index.source());
             case Update update ->
@@ -149,9 +168,16 @@ public record Operation(String id, @Nullable String routing, WriteCondition cond
                         .fixedLong(scripted.seed())
                         .flag(scripted.byQuery());
             }
-            case Delete _ -> out.number(2);
+            case Delete delete -> {
+                if (ofRebuild && !legacy) delete.scope().writeTo(out.number(6));
+                else out.number(2);
+            }
             case Get get -> out.number(3).flag(get.realtime());
         }
+    }
+
+    public MarkerKey key() {
+        return new MarkerKey(action instanceof Delete delete ? delete.scope() : MarkerScope.DOCUMENT, id);
     }
 
     public boolean writes() {

@@ -18,10 +18,6 @@ public final class Routing {
             return new Spread(index.shards(), slotsOf(index));
         }
 
-        String text() {
-            return shards + "/" + slots;
-        }
-
         public int shardOf(String key) {
             return Routing.shardOf(shards, slots, key);
         }

@@ -79,6 +79,11 @@ public record WriteCondition(Kind kind, long value, long term) {
         out.number(kind.ordinal()).number(value).number(term);
     }
 
+    /** Only a delete with such a condition can have another scope than a document's. */
+    boolean isOfRebuild() {
+        return kind == Kind.COPIED || kind == Kind.OUTDATED;
+    }
+
     boolean isExternal() {
         return kind == Kind.EXTERNAL || kind == Kind.EXTERNAL_GTE || kind == Kind.EXTERNAL_INITIAL;
     }

@@ -41,32 +41,47 @@ final class FullDiskIT {
     }
 
     @Test
-    void mergesWaitForRoomAndDeletingAnIndexMakesSome() throws IOException {
+    void aFullDiskRefusesWritesAndDeletingMakesRoom() throws IOException {
         cluster.createIndex("large", ALONE);
         cluster.createIndex("small", ALONE);
-        for (int i = 0; i < 3; i++) writeMegabytes("large", 10);
+        for (int i = 0; i < 8; i++) writeMegabytes("large", 10);
 
-        disk.fill(30_000_000);
+        // More than the reserve that stops writes, and less than a merge of the whole shard needs.
+        disk.fill(160_000_000);
         TestCluster.Response forced = cluster.call("POST", "/large/_forcemerge?max_num_segments=1", "");
         assertThat(forced.body()).contains("has no room", "bytes of disk");
-        for (int i = 0; i < 10; i++) assertThat(writeMegabytes("large", 2)).isEqualTo(1);
-        eventually(() -> assertThat(cluster.get("/_cluster/health").ok().findValuesAsText("reason"))
-                .singleElement()
-                .asString()
-                .contains("waits for room"));
+        assertThat(writeMegabytes("large", 2)).isEqualTo(1);
         assertThat(writeMegabytes("small", 1)).isEqualTo(1);
+
+        disk.fill(15_000_000);
+        // Merges that end meanwhile free their old segments, and move the line.
+        eventually(() -> assertThat(tryMegabytes("large", 2).toString()).contains("429", "disk", "is full"));
+        assertThat(cluster.get("/small/_count").ok().path("count").asInt()).isEqualTo(40);
+        assertThat(cluster.call("POST", "/small/_delete_by_query?refresh=true", "{\"query\": {\"match_all\": {}}}")
+                        .ok()
+                        .path("deleted")
+                        .asInt())
+                .isEqualTo(40);
 
         disk.fill(0);
         cluster.call("DELETE", "/large", "").ok();
         eventually(() -> assertThat(
                         disk.fromOutside(disk.dataDirectory("node-1")).toFile().getUsableSpace())
-                .isGreaterThan(40_000_000));
+                .isGreaterThan(70_000_000));
         cluster.awaitGreen();
         assertThat(writeMegabytes("small", 1)).isEqualTo(1);
     }
 
     /** Returns the term that took them. */
     private long writeMegabytes(String index, int megabytes) {
+        JsonNode answer = tryMegabytes(index, megabytes);
+        assertThat(answer.path("errors").asBoolean())
+                .as("%s", answer.findPath("error"))
+                .isFalse();
+        return answer.findPath("_primary_term").asLong();
+    }
+
+    private JsonNode tryMegabytes(String index, int megabytes) {
         StringBuilder body = new StringBuilder();
         byte[] noise = new byte[25_000];
         for (int i = 0; i < 40 * megabytes; i++) {
@@ -74,9 +89,7 @@ final class FullDiskIT {
             body.append("{\"index\":{}}\n{\"filler\":\"%s\"}\n"
                     .formatted(Base64.getEncoder().encodeToString(noise)));
         }
-        JsonNode answer = cluster.call("POST", "/" + index + "/_bulk?refresh=true", body.toString())
+        return cluster.call("POST", "/" + index + "/_bulk?refresh=true", body.toString())
                 .ok();
-        assertThat(answer.path("errors").asBoolean()).isFalse();
-        return answer.findPath("_primary_term").asLong();
     }
 }

@@ -45,6 +45,7 @@ final class MoveGoals {
         refuseIf(to.draining, "node [" + to.name + "] is being drained");
         refuseIf(to.status.diskHangs(), "the disk of node [" + to.name + "] does not answer");
         refuseIf(primary && to.troubled, "node [" + to.name + "] is cut off from its disk, the store or other nodes");
+        refuseIf(primary && to.diskExhausted, "node [" + to.name + "] has too little free disk for a primary");
         refuseIf(primary && to.slow, "node [" + to.name + "] is far slower than other nodes");
         refuseIf(!begun && !primary && to.holds(shard), "node [" + to.name + "] already has a copy of that shard");
         refuseIf(shard.shuns(to), "a copy of that shard failed on node [" + to.name + "] in the last two minutes");

@@ -6,6 +6,7 @@ import io.sluice.cluster.NodeStatus.CopyStatus;
 import io.sluice.cluster.NodeStatus.PrimaryStatus;
 import io.sluice.cluster.StatusDelta;
 import io.sluice.id.ShardId;
+import io.sluice.load.DiskReserve;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -13,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the {@link Planner} knows about one node. */
 final class NodeState {
-    private static final long MAX_DISK_RESERVE_BYTES = 1L << 30;
 
     final String name;
     String zone = "";
@@ -28,6 +28,9 @@ final class NodeState {
 
     /** Far slower than its peers, by its own report. It can still hand its primaries over. */
     boolean slow;
+
+    /** Something has filled its disk, so that its primaries would refuse every write. */
+    boolean diskExhausted;
 
     boolean controller;
     boolean searchOnly;
@@ -65,6 +68,7 @@ final class NodeState {
         if (!next.storedShards().equals(status.storedShards())) stored = new LinkedHashSet<>(next.storedShards());
         if (alive) processors = next.load().processors();
         slow = next.problems().stream().anyMatch(NodeStatus.Problem::slow);
+        diskExhausted = DiskReserve.isExhausted(next.freeDiskBytes(), next.totalDiskBytes());
         status = next;
     }
 
@@ -85,7 +89,7 @@ final class NodeState {
 
     /** Whether it should be given primaries. */
     boolean isFit() {
-        return isPresent() && !draining && !troubled && !slow && !searchOnly;
+        return isPresent() && !draining && !troubled && !slow && !diskExhausted && !searchOnly;
     }
 
     boolean isWarm() {
@@ -139,14 +143,16 @@ final class NodeState {
         return alive && assigned.stream().anyMatch(shard -> !keepsUpWith(shard));
     }
 
-    /** Leaves room for the copies that are on their way, and a quarter more for merges. */
+    /** Leaves room for the copies that are on their way, and a quarter more. A copy in the {@link DiskReserve} would stop writes. */
     boolean hasRoomFor(ShardState shard) {
         if (status.totalDiskBytes() == 0 || holds(shard) || stores(shard)) return true;
         long incomingBytes = shard.sizeBytes;
+        long largestBytes = shard.sizeBytes;
         for (ShardState other : intended) {
             if (!other.equals(shard) && !serves(other)) incomingBytes += other.sizeBytes;
+            largestBytes = Math.max(largestBytes, other.sizeBytes);
         }
-        long reserveBytes = Math.min(status.totalDiskBytes() / 20, MAX_DISK_RESERVE_BYTES);
+        long reserveBytes = DiskReserve.bytes(status.totalDiskBytes(), largestBytes);
         return status.freeDiskBytes() - reserveBytes >= incomingBytes + incomingBytes / 4;
     }
 

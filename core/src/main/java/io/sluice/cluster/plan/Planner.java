@@ -160,8 +160,9 @@ public final class Planner {
         NodeState node = living(name);
         if (node == null) return;
         boolean wasSlow = node.slow;
+        boolean wasExhausted = node.diskExhausted;
         state.setStatus(node, status);
-        if (node.slow != wasSlow) touch(node);
+        if (node.slow != wasSlow || node.diskExhausted != wasExhausted) touch(node);
         unfitWriters.onStatus(node, nowMillis);
         shares.review(node, nowMillis);
     }

@@ -136,6 +136,7 @@ final class PrimarySteps {
                 .min(Comparator.comparing((NodeState node) -> node.troubled)
                         .thenComparing(shard::shuns)
                         .thenComparing(node -> !node.serves(shard))
+                        .thenComparing(node -> node.diskExhausted)
                         .thenComparing(node -> !node.keepsUpWith(shard))
                         .thenComparingLong(node -> node.bytesBehind(shard))
                         .thenComparing(node -> !node.isFit())

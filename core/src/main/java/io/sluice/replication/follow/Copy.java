@@ -238,7 +238,7 @@ public final class Copy {
     CopyReport report() {
         CheckpointLoader current = loader;
         // However long its folder takes to open, it will load nothing older than it has heard of.
-        if (current == null) return new CopyReport(shard, latestId(), false, false, Crowding.NONE, List.of());
+        if (current == null) return new CopyReport(shard, latestId(), false, false, Crowding.NONE, List.of(), null);
         CheckpointId oldest =
                 applied == null ? current.loading() : current.storage().oldestInUse();
         return new CopyReport(
@@ -247,7 +247,8 @@ public final class Copy {
                 proofs.serving(),
                 isStarved(),
                 current.storage().crowding(),
-                current.merges().reports());
+                current.merges().reports(),
+                current.storage().spareDiskBytes());
     }
 
     /** Not across a takeover, whose writes are what the copy is waiting for. */

@@ -3,8 +3,10 @@ package io.sluice.replication.message;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.schema.Records;
+import io.sluice.schema.Tag;
 import io.sluice.shard.Crowding;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a copy tells its shard's writer.
@@ -12,6 +14,7 @@ import java.util.List;
  * @param oldestInUse it needs no object that only earlier checkpoints use
  * @param starved its proof is running out while the store refuses its node's requests
  * @param merges the pending merges that it knows of
+ * @param spareDiskBytes as {@link io.sluice.shard.ShardStorage#spareDiskBytes}
  */
 public record CopyReport(
         ShardId shard,
@@ -19,7 +22,8 @@ public record CopyReport(
         boolean serving,
         boolean starved,
         Crowding crowding,
-        List<MergeReport> merges) {
+        List<MergeReport> merges,
+        @Tag(1) @Nullable Long spareDiskBytes) {
     private record Reports(List<CopyReport> reports) {}
 
     public static byte[] encodeAll(List<CopyReport> reports) {

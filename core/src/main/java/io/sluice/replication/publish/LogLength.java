@@ -91,11 +91,16 @@ final class LogLength {
         return refusalOf(0, busy);
     }
 
-    /** The same for a batch, which must fit. It need not find more room than a busy shard does, or it could wait for ever. */
+    /**
+     * The same for a batch, which must fit. One of over half the limit needs only half, since a shorter log is not published early,
+     * and it could wait for ever.
+     */
     @Nullable
     String refusalOf(long batchBytes, boolean busy) {
-        long least = NodeContext.forBusyShards(limitBytes);
-        return refusal(busy ? least : Math.max(least, limitBytes - batchBytes), unpublishedBytes() + admittedBytes);
+        long fitting = Math.max(limitBytes / 2, limitBytes - batchBytes);
+        return refusal(
+                busy ? Math.min(fitting, NodeContext.forBusyShards(limitBytes)) : fitting,
+                unpublishedBytes() + admittedBytes);
     }
 
     /** Whether what is appended so far leaves room for a busy shard, whatever is on its way. */

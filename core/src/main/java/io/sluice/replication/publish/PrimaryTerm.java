@@ -294,6 +294,7 @@ public final class PrimaryTerm {
             if (preparation.onAssignment(assignment)) wake.raise();
         }
         storage.onCopiesCrowding(trackedCopies.crowding(node.now()));
+        storage.onTightestReplica(trackedCopies.tightestReplica(node.name(), layout::isSearchOnly, node.now()));
         checkpoints.retention().advance(trackedCopies.oldestInUse(), node.now());
     }
 

@@ -6,6 +6,7 @@ import io.sluice.replication.message.CopyReport;
 import io.sluice.replication.message.MergeReport;
 import io.sluice.shard.Crowding;
 import io.sluice.shard.Freshness;
+import io.sluice.shard.ReplicaDisk;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +20,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's copies, as its writer knows them. A copy may serve only on the strength of a head that lists it, so the
@@ -173,6 +175,21 @@ final class TrackedCopies {
                 .map(last -> last.report().crowding())
                 .max(Comparator.naturalOrder())
                 .orElse(Crowding.NONE);
+    }
+
+    /**
+     * Of the healthy replicas that may take over, the one with the least disk to spare. Null if none has said. One that is silent or
+     * does not serve holds no write back, as a dead one does not.
+     */
+    @Nullable
+    ReplicaDisk tightestReplica(String self, Predicate<String> searchOnly, long now) {
+        ReplicaDisk tightest = null;
+        for (String node : new TreeSet<>(healthyReplicas(self, now))) {
+            Long spare = Objects.requireNonNull(heard.get(node)).report().spareDiskBytes();
+            if (spare != null && !searchOnly.test(node) && (tightest == null || spare < tightest.spareBytes()))
+                tightest = new ReplicaDisk(node, spare);
+        }
+        return tightest;
     }
 
     /** The other nodes that are alive and have a copy, whether or not it serves. */

@@ -179,7 +179,8 @@ final class WriterLog {
 
     private synchronized void release(long bytes, boolean busy) {
         if (busy && (open.bytes >= length.earlySlotBytes() || !closed.isEmpty())) worthSendingEarly.complete(true);
-        boolean wasFull = length.refusal(true) != null;
+        // The largest batch waits from half of the limit.
+        boolean wasFull = length.refusalOf(node.logBytes(), true) != null;
         length.onAdmissionEnded(bytes);
         if (wasFull) node.fibers().start(shrunk::announce);
     }

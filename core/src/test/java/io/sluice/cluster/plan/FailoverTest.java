@@ -149,6 +149,16 @@ class FailoverTest {
                         assertThat(cluster.bucket.owners.get(shard).node().name).isNotEqualTo(writer));
     }
 
+    @Test
+    void aWriterWhoseDiskHasBeenFilledHandsItsPrimariesOver() {
+        cluster.change(writer, node -> node.freeDiskBytes = 1 << 20);
+        cluster.run(Duration.ofSeconds(5));
+
+        assertThat(shards)
+                .allSatisfy(shard ->
+                        assertThat(cluster.bucket.owners.get(shard).node().name).isNotEqualTo(writer));
+    }
+
     @ParameterizedTest
     @CsvSource({"12, 3", "4, 1", "3, 2"})
     void aNodeWhoseDiskHangsKeepsItsReplicasAndGetsNoMore(int nodes, int replicas) {

@@ -203,7 +203,8 @@ class PlacementTest {
         cluster.planner.onStatus(name(3), cluster.running.get(name(3)).step(cluster.layout(), List.of()), 0);
         assertThat(cluster.settle().copiesOn(name(3))).isEmpty();
         cluster.change(name(3), node -> {
-            node.freeDiskBytes = 4 * FakeReplication.SHARD_BYTES;
+            // Three of those are the reserve: the floor, and room to rewrite a shard.
+            node.freeDiskBytes = 6 * FakeReplication.SHARD_BYTES;
             node.slow = true;
         });
         assertThat(cluster.settle().copiesOn(name(3))).hasSize(2);

@@ -42,10 +42,14 @@ final class LogLengthTest {
     }
 
     @Test
-    void aBatchMustFitButNeedsNoMoreThanAnEighth() {
-        storeSlot(1_049);
+    void aBatchMustFitButNeedsNoMoreThanHalf() {
+        storeSlot(599);
         assertThat(log.refusalOf(5_000, false)).isNull();
-        storeSlot(51);
+        storeSlot(101);
+        assertThat(log.refusalOf(499, true)).isNull();
+        assertThat(log.refusalOf(501, true)).contains("700 unpublished bytes");
+        assertThat(log.refusalOf(501, false)).contains("700 unpublished bytes");
+        storeSlot(400);
         assertThat(log.refusalOf(99, false)).isNull();
         assertThat(log.refusalOf(101, false)).contains("1100 unpublished bytes");
     }

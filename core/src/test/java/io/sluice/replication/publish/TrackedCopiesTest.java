@@ -7,7 +7,9 @@ import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.CopyReport;
 import io.sluice.shard.Crowding;
+import io.sluice.shard.ReplicaDisk;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 final class TrackedCopiesTest {
@@ -61,11 +63,33 @@ final class TrackedCopiesTest {
         assertThat(trackedCopies.oldestInUse()).isEqualTo(new CheckpointId(1, 7));
     }
 
+    @Test
+    void theFullestDiskCountsOnlyWhileItsCopyMayTakeOver() {
+        report("a", 1, true, -5L);
+        report("b", 1, true, 70L);
+        assertThat(trackedCopies.tightestReplica("self", _ -> false, 0)).isEqualTo(new ReplicaDisk("a", -5));
+        assertThat(trackedCopies.tightestReplica("self", "a"::equals, 0)).isEqualTo(new ReplicaDisk("b", 70));
+        assertThat(trackedCopies.tightestReplica("self", _ -> false, 10_000)).isNull();
+
+        report("a", 1, false, -5L);
+        report("b", 1, true, null);
+        assertThat(trackedCopies.tightestReplica("self", _ -> false, 0)).isNull();
+    }
+
     private void report(String node, long oldest) {
+        report(node, oldest, true, null);
+    }
+
+    private void report(String node, long oldest, boolean serving, @Nullable Long spareDiskBytes) {
+        var sent = new CopyReport(
+                new ShardId("index", 0),
+                new CheckpointId(1, oldest),
+                serving,
+                false,
+                Crowding.NONE,
+                List.of(),
+                spareDiskBytes);
         trackedCopies.onReport(
-                node,
-                new CopyReport(
-                        new ShardId("index", 0), new CheckpointId(1, oldest), true, false, Crowding.NONE, List.of()),
-                0);
+                node, CopyReport.decodeAll(CopyReport.encodeAll(List.of(sent))).getFirst(), 0);
     }
 }

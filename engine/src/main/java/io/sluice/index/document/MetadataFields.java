@@ -72,6 +72,15 @@ public final class MetadataFields {
         return block;
     }
 
+    /** The size of the {@link #blockOf block} that those fields make. */
+    public static int docsIn(List<? extends IndexableField> mapped) {
+        int docs = 1;
+        for (IndexableField field : mapped) {
+            if (field.name().equals(NESTED_PATH)) docs++;
+        }
+        return docs;
+    }
+
     public static List<IndexableField> withMetadata(StoredDocument document, List<? extends IndexableField> mapped) {
         return withMetadata(document, mapped, null);
     }

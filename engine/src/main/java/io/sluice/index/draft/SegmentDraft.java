@@ -58,6 +58,10 @@ public final class SegmentDraft {
         this.analyzer = analyzer;
     }
 
+    public int docs() {
+        return docs;
+    }
+
     public boolean hasRoomFor(int more) {
         return docs + more <= MOST_DOCS;
     }

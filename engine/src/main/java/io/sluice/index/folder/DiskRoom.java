@@ -1,5 +1,6 @@
 package io.sluice.index.folder;
 
+import io.sluice.load.DiskReserve;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * refresh cannot, so they leave a margin. It is thread-safe.
  */
 public final class DiskRoom {
-    private static final long MAX_MARGIN_BYTES = 1L << 30;
+
     private static final int ROUNDS_OF_A_NOTE = 3;
 
     /** Whoever has put off a merge, with the reason and a way to try it again. */
@@ -23,8 +24,9 @@ public final class DiskRoom {
 
     /** Why that much cannot be claimed now, or null. */
     public synchronized @Nullable String shortage(ShardFolder folder, long bytes) {
-        long spare = folder.freeBytes() - claimedBytes;
-        long needed = bytes + margin(folder, bytes);
+        DiskSpace space = folder.space();
+        long spare = space.freeBytes() - claimedBytes;
+        long needed = bytes + margin(space, bytes);
         return spare >= needed
                 ? null
                 : "it needs %,d bytes of disk, and %,d are free".formatted(needed, Math.max(0, spare));
@@ -39,7 +41,8 @@ public final class DiskRoom {
 
     /** Whether something else has eaten so far into the margin that work with a claim of this size should stop. */
     public boolean isRunningOut(ShardFolder folder, long claimed) {
-        return folder.freeBytes() < margin(folder, claimed) / 2;
+        DiskSpace space = folder.space();
+        return space.freeBytes() < margin(space, claimed) / 2;
     }
 
     public void waiting(Object who, String reason, Runnable retry) {
@@ -77,7 +80,7 @@ public final class DiskRoom {
     }
 
     /** A small merge frees about what it takes within seconds, and keeps the number of files down, so it needs little. */
-    private static long margin(ShardFolder folder, long bytes) {
-        return Math.min(bytes, Math.min(folder.totalBytes() / 20, MAX_MARGIN_BYTES));
+    private static long margin(DiskSpace space, long bytes) {
+        return Math.min(bytes, DiskReserve.floorBytes(space.totalBytes()));
     }
 }

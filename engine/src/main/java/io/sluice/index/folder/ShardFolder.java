@@ -48,6 +48,7 @@ public final class ShardFolder {
 
     private final Path path;
     private final Executor releaser;
+    private final DiskSpace.Gauge gauge;
     private final MMapDirectory mapped;
     private final MMapDirectory mappedAtRandom;
     private final NIOFSDirectory unmapped;
@@ -59,7 +60,9 @@ public final class ShardFolder {
     private final Set<String> kept = new HashSet<>();
     private volatile boolean closed;
 
-    public ShardFolder(Path path, Executor releaser, ResidentMemory resident) throws IOException {
+    public ShardFolder(Path path, Executor releaser, ResidentMemory resident, DiskSpace.Gauge gauge)
+            throws IOException {
+        this.gauge = gauge;
         this.resident = resident;
         this.path = path;
         this.releaser = releaser;
@@ -95,12 +98,9 @@ public final class ShardFolder {
         return String.valueOf(path.getFileName());
     }
 
-    long freeBytes() {
-        return path.toFile().getUsableSpace();
-    }
-
-    long totalBytes() {
-        return path.toFile().getTotalSpace();
+    /** It touches the disk. */
+    public DiskSpace space() {
+        return gauge.measure(path);
     }
 
     Path path() {

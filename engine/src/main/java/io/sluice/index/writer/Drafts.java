@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.StampedLock;
 import org.apache.lucene.analysis.Analyzer;
@@ -39,6 +40,7 @@ final class Drafts {
 
         final Deque<SegmentDraft> all = new ConcurrentLinkedDeque<>();
         final Deque<SegmentDraft> idle = new ConcurrentLinkedDeque<>();
+
         volatile boolean hasDocuments;
     }
 
@@ -46,6 +48,7 @@ final class Drafts {
     private final Analyzer analyzer;
     private final Map<String, FieldInfo> knownFields = new ConcurrentHashMap<>();
     private final LongAdder heapBytes = new LongAdder();
+    private final AtomicLong docs = new AtomicLong();
 
     /** Changes that go straight to Lucene share it, and a flush of drafts holds it, since they would get into that flush. */
     private final StampedLock toLucene = new StampedLock();
@@ -75,10 +78,13 @@ final class Drafts {
                 generation.all.add(draft);
             }
             long before = draft.heapBytes();
+            int docsBefore = draft.docs();
             int number = draft.add(id, block);
             heapBytes.add(draft.heapBytes() - before);
+            docs.addAndGet(draft.docs() - docsBefore);
             generation.idle.addFirst(draft);
             if (number == SegmentDraft.NOT_TAKEN) return false;
+
             if (!knownNew || generation.rewritten.containsKey(id))
                 generation.rewritten.put(id, new Latest(draft, number));
             if (!generation.hasDocuments) generation.hasDocuments = true;
@@ -115,6 +121,7 @@ final class Drafts {
             Generation taken = takeGeneration();
             onCut.run();
             write(taken, crew);
+
             flushLucene.run();
         } finally {
             toLucene.unlockWrite(stamp);
@@ -138,7 +145,7 @@ final class Drafts {
         long stamp = adding.writeLock();
         try {
             if (current.hasDocuments) return;
-            current.all.forEach(draft -> heapBytes.add(-draft.heapBytes()));
+            current.all.forEach(this::forget);
             current = new Generation();
         } finally {
             adding.unlockWrite(stamp);
@@ -160,8 +167,13 @@ final class Drafts {
                 return latest == null || latest.equals(new Latest(draft, block));
             });
             if (finished.maxDoc() > 0) lucene.writer.addIndexes(finished);
-            heapBytes.add(-draft.heapBytes());
+            forget(draft);
         });
+    }
+
+    private void forget(SegmentDraft draft) {
+        heapBytes.add(-draft.heapBytes());
+        docs.addAndGet(-draft.docs());
     }
 
     /** Notes the fields that Lucene has accepted, while a load lasts. Flushes call it. */
@@ -177,6 +189,11 @@ final class Drafts {
             }
         }
         segmentsLearnedFrom = names;
+    }
+
+    /** The Lucene documents that wait here. For an instant in a flush, Lucene counts some of them too. */
+    long docs() {
+        return docs.get();
     }
 
     long heapBytes() {

@@ -2,8 +2,10 @@ package io.sluice.index.writer;
 
 import io.sluice.index.codec.SluiceCodec;
 import io.sluice.index.document.MetadataFields;
+import io.sluice.index.folder.DiskHeadroom;
 import io.sluice.index.folder.FileAudit;
 import io.sluice.index.reader.SegmentMemory;
+import io.sluice.shard.Crowding;
 import io.sluice.shard.PrimaryLink;
 import java.io.Closeable;
 import java.io.IOException;
@@ -31,10 +33,12 @@ final class GuardedWriter implements Closeable {
     private final PrimaryLink link;
     private final FileAudit audit;
     private final MergeRoom room;
+    private final DiskHeadroom.Share headroom;
     private final FoldingMergePolicy folding;
     private final AtomicBoolean ended = new AtomicBoolean();
     private final Object reportLock = new Object();
     private volatile boolean loading;
+    private volatile boolean reclaimingAll;
 
     GuardedWriter(
             WriterDirectory directory,
@@ -47,6 +51,7 @@ final class GuardedWriter implements Closeable {
         this.directory = directory;
         this.link = link;
         this.audit = home.audit();
+        this.headroom = home.headroom();
         this.room = new MergeRoom(home.room(), home.folder(), this::planMerges);
         this.merges = new ShardMerges(home, directory, room, filters, link, this::fail);
         this.tiers = new ShardMergePolicy(home.maxSegmentBytes(), this::docsInShard);
@@ -69,7 +74,10 @@ final class GuardedWriter implements Closeable {
                 .setParentField(MetadataFields.PARENT)
                 .setUseCompoundFile(true)
                 .setRAMBufferSizeMB(RAM_BUFFER_MB)
-                .setMergePolicy(room.filter(ShardMerges.policy(folding, amender, directory)))
+                .setMergePolicy(ShardMerges.policy(
+                        new ReclaimingMergePolicy(room.filter(folding), this::leastDeletedToReclaim, room::fits),
+                        amender,
+                        directory))
                 .setMergeScheduler(merges)
                 .setMaxFullFlushMergeWaitMillis(0);
         // Or a write that comes during a flush could be handed that flush.
@@ -80,6 +88,31 @@ final class GuardedWriter implements Closeable {
     /** Only flushes and merges ask, and none runs before the writer is open. */
     private long docsInShard() {
         return writer.getPendingNumDocs();
+    }
+
+    /** How near the shard is to the end of a copy's disk, or to the limit on documents. */
+    Crowding fullness() {
+        Crowding ofDisk = headroom.pressure();
+        Crowding ofDocs = DocumentLimit.pressureAt(docsInShard());
+        return ofDisk.compareTo(ofDocs) > 0 ? ofDisk : ofDocs;
+    }
+
+    private double leastDeletedToReclaim() {
+        return reclaimingAll && docsInShard() > DocumentLimit.forWrites()
+                ? Double.MIN_VALUE
+                : ReclaimingMergePolicy.leastDeletedAt(fullness());
+    }
+
+    /** Drops deleted documents, however few a segment has, until the shard is within the limit for writes or has none. For a replay. */
+    void reclaimAll() throws IOException {
+        reclaimingAll = true;
+        try {
+            merges.stopHolding();
+            change(writer::maybeMerge);
+            merges.awaitIdle();
+        } finally {
+            reclaimingAll = false;
+        }
     }
 
     /** For a change that Lucene may refuse and go on. */

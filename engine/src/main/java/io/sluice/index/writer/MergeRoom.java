@@ -3,6 +3,7 @@ package io.sluice.index.writer;
 import io.sluice.error.SluiceException;
 import io.sluice.index.folder.DiskRoom;
 import io.sluice.index.folder.ShardFolder;
+import io.sluice.load.DiskReserve;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -68,13 +69,13 @@ final class MergeRoom {
     /** Running the result gives the room back. Null, with the merge dropped, if the room has gone since it was planned. */
     @Nullable
     Runnable claim(MergePolicy.OneMerge merge) {
-        Runnable giveBack = disk.claim(folder, roomFor(merge.estimatedMergeBytes));
+        Runnable giveBack = disk.claim(folder, DiskReserve.roomToMerge(merge.estimatedMergeBytes));
         if (giveBack == null) putOff(merge, "other merges have taken the room that it needs");
         return giveBack;
     }
 
     void requireMargin(MergePolicy.OneMerge merge) throws IOException {
-        if (disk.isRunningOut(folder, roomFor(merge.estimatedMergeBytes)))
+        if (disk.isRunningOut(folder, DiskReserve.roomToMerge(merge.estimatedMergeBytes)))
             throw new IOException("the disk is nearly full");
     }
 
@@ -112,8 +113,7 @@ final class MergeRoom {
         String shortage = null;
         for (MergePolicy.OneMerge merge : planned == null ? List.<MergePolicy.OneMerge>of() : planned.merges) {
             long bytes = liveBytes(merge, context);
-            String lack =
-                    roundsLeft > 0 && bytes >= restingFromBytes ? lastRefusal : disk.shortage(folder, roomFor(bytes));
+            String lack = lackFor(bytes);
             if (lack == null) kept.add(merge);
             else shortage = lack;
         }
@@ -121,6 +121,17 @@ final class MergeRoom {
         else if (shortage != null) await(shortage);
         else if (!asked && roundsLeft == 0) disk.notWaiting(this);
         return kept.merges.isEmpty() ? null : kept;
+    }
+
+    /** Whether a merge that makes a segment of that size could start now. */
+    boolean fits(long segmentBytes) {
+        return lackFor(segmentBytes) == null;
+    }
+
+    private synchronized @Nullable String lackFor(long segmentBytes) {
+        return roundsLeft > 0 && segmentBytes >= restingFromBytes
+                ? lastRefusal
+                : disk.shortage(folder, DiskReserve.roomToMerge(segmentBytes));
     }
 
     private synchronized void putOff(MergePolicy.OneMerge merge, String why) {
@@ -151,10 +162,5 @@ final class MergeRoom {
         for (SegmentCommitInfo segment : merge.segments)
             bytes += segment.sizeInBytes() * (1 - context.numDeletedDocs(segment) / (double) segment.info.maxDoc());
         return (long) bytes;
-    }
-
-    /** A segment is written as separate files, which are then copied into one. */
-    private static long roomFor(long segmentBytes) {
-        return 2 * segmentBytes;
     }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.IndexWriter;
@@ -44,6 +45,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
     private final Consumer<Throwable> onFailure;
     private final Set<Job> jobs = new HashSet<>();
     private boolean cancelled;
+    private boolean holding = true;
     private int held;
     private long total;
     private long dropped;
@@ -77,7 +79,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
     }
 
     private synchronized void submit(MergeSource source, WatchedMerge merge) {
-        Job job = new Job(source, merge);
+        Job job = new Job(source, merge, holding);
         jobs.add(job);
         job.ticket = home.mergeLanes().submit(merge.estimatedMergeBytes, job);
         merge.aborted.thenRun(job.ticket::skipQueue);
@@ -96,6 +98,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
         job.onWritten(files);
         filters.onMerged(segment);
         order.learnFrom(segment);
+        if (!job.needsAdmission) return;
         beginHold(job);
         try {
             CompletableFuture.anyOf(link.admitMerge(files), job.merge.aborted).join();
@@ -141,8 +144,32 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
     }
 
     private synchronized void awaitEnd(List<Job> ending) throws InterruptedIOException {
+        await(() -> ending.stream().noneMatch(jobs::contains));
+    }
+
+    /** Returns once no merge is under way, including those that others lead to. */
+    synchronized void awaitIdle() throws InterruptedIOException {
+        await(jobs::isEmpty);
+    }
+
+    /**
+     * Lets new merges into the index without admission, until {@link #resumeHolding}, and drops those under way. Replicas hear of no
+     * merge before a term's first checkpoint, so a replay that needs one would wait for ever. They get it with that checkpoint.
+     */
+    synchronized void stopHolding() throws InterruptedIOException {
+        if (!holding) return;
+        holding = false;
+        for (Job job : jobs) job.merge.setAborted();
+        awaitDropped();
+    }
+
+    synchronized void resumeHolding() {
+        holding = true;
+    }
+
+    private synchronized void await(BooleanSupplier over) throws InterruptedIOException {
         try {
-            while (ending.stream().anyMatch(jobs::contains)) wait();
+            while (!over.getAsBoolean()) wait();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while it waited for a merge to end");
@@ -188,6 +215,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
     private final class Job implements Runnable, WriterDirectory.Merging {
         private final MergeSource source;
         private final WatchedMerge merge;
+        private final boolean needsAdmission;
         private final List<String> created = new ArrayList<>();
         private MergeLanes.@Nullable Ticket ticket;
         private @Nullable Runnable giveRoomBack;
@@ -195,7 +223,8 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
         private long bytesUnchecked;
         private boolean outOfRoom;
 
-        Job(MergeSource source, WatchedMerge merge) {
+        Job(MergeSource source, WatchedMerge merge, boolean needsAdmission) {
+            this.needsAdmission = needsAdmission;
             this.source = source;
             this.merge = merge;
         }
@@ -208,7 +237,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
                 directory.merge(this, () -> source.merge(merge));
                 // Lucene leaves the files of a merge that was aborted halfway until the writer closes.
                 if (outOfRoom) created.forEach(directory::deleteFile);
-                if (written != null) link.onMergeEnded(written);
+                if (written != null && needsAdmission) link.onMergeEnded(written);
                 merge(source, MergeTrigger.MERGE_FINISHED);
             } catch (IOException | RuntimeException | Error e) {
                 merge.setAborted();

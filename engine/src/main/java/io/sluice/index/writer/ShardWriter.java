@@ -1,9 +1,11 @@
 package io.sluice.index.writer;
 
+import io.sluice.binary.CorruptDataException;
 import io.sluice.index.document.Amendment;
 import io.sluice.index.document.MetadataFields;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.folder.Damage;
+import io.sluice.index.folder.DiskHeadroom;
 import io.sluice.index.folder.DiskRoom;
 import io.sluice.index.folder.FileAudit;
 import io.sluice.index.folder.ShardFolder;
@@ -47,6 +49,7 @@ public final class ShardWriter implements Closeable {
     private volatile Crew crew = Crew.ALONE;
     private volatile SegmentMemory.Unflushed unflushed;
 
+    private volatile boolean captured;
     private boolean closed;
 
     /** What a writer shares with its storage. */
@@ -56,6 +59,7 @@ public final class ShardWriter implements Closeable {
             FileAudit audit,
             MergeLanes mergeLanes,
             DiskRoom room,
+            DiskHeadroom.Share headroom,
             long maxSegmentBytes) {}
 
     /** The threads that write out a load's buffers. */
@@ -130,14 +134,45 @@ public final class ShardWriter implements Closeable {
         lucene.ensureOpen();
         List<List<IndexableField>> block = MetadataFields.blockOf(document, fields);
         lucene.merges.order.addKeyTo(block.getLast());
-        if (!drafts.add(document.id(), block, knownNew)) {
-            Term replaced = knownNew ? null : new Term(MetadataFields.ID, document.id());
-            drafts.changeInLucene(document.id(), () -> {
+        if (docsInShard() + block.size() <= DocumentLimit.forWrites()) add(document.id(), block, knownNew);
+        else addNearLimit(document.id(), block, knownNew);
+        unflushed.add(fields);
+    }
+
+    /**
+     * Lucene would refuse a draft only at the flush, which breaks the index. Release 0.5.0 acknowledged writes past the limit, so a
+     * replay first drops what deleted documents it can.
+     */
+    private synchronized void addNearLimit(String id, List<List<IndexableField>> block, boolean knownNew)
+            throws IOException {
+        if (!captured && !hasRoomFor(block)) {
+            flush();
+            lucene.reclaimAll();
+        }
+        if (hasRoomFor(block)) {
+            add(id, block, knownNew);
+            return;
+        }
+        String limit =
+                "a shard can hold at most %,d documents, nested ones included".formatted(DocumentLimit.ofLucene());
+        throw captured
+                ? new IllegalArgumentException(limit)
+                : new CorruptDataException("its log does not fit, since " + limit
+                        + ". Rewind it to before those writes, or restore a snapshot");
+    }
+
+    private boolean hasRoomFor(List<List<IndexableField>> block) {
+        return docsInShard() + block.size() <= DocumentLimit.ofLucene();
+    }
+
+    private void add(String id, List<List<IndexableField>> block, boolean knownNew) throws IOException {
+        if (!drafts.add(id, block, knownNew)) {
+            Term replaced = knownNew ? null : new Term(MetadataFields.ID, id);
+            drafts.changeInLucene(id, () -> {
                 if (block.size() == 1) writer.updateDocument(replaced, block.getFirst());
                 else writer.updateDocuments(replaced, block);
             });
         }
-        unflushed.add(fields);
     }
 
     /**
@@ -230,6 +265,8 @@ public final class ShardWriter implements Closeable {
      *     before most of the flush.
      */
     public synchronized Capture capture(Runnable onCut) throws IOException {
+        captured = true;
+        lucene.merges.resumeHolding();
         lucene.merged = false;
         // Lucene sets aside all the buffered documents and deletes before it writes the first file of a flush.
         directory.watchCreations(onCut, () -> flush(onCut));
@@ -247,7 +284,12 @@ public final class ShardWriter implements Closeable {
 
     /** With those that are unflushed, and the deleted ones that no merge has dropped. It does not block. */
     public long docsInShard() {
-        return writer.getPendingNumDocs();
+        return drafts.docs() + writer.getPendingNumDocs();
+    }
+
+    /** The same without those that were deleted before the last flush. */
+    public long liveDocs() {
+        return drafts.docs() + writer.getDocStats().numDocs;
     }
 
     /** The heap that unflushed documents, deletes and amendments take. */
@@ -312,7 +354,7 @@ public final class ShardWriter implements Closeable {
 
     /** Call it now and then, since a shard that takes no writes plans no merges. It does not wait. */
     public void mergeIfCrowded() {
-        if (cores.memory().pressure() != Crowding.NONE) lucene.planMerges();
+        if (cores.memory().pressure() != Crowding.NONE || lucene.fullness() != Crowding.NONE) lucene.planMerges();
     }
 
     public MergeStats mergeStats() {

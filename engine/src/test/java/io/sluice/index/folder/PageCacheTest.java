@@ -71,7 +71,7 @@ final class PageCacheTest {
                             new StoredField("_source", source), new TextField("title", "word" + i, Field.Store.NO)));
                 }
             }
-            ShardFolder shard = new ShardFolder(folder, Runnable::run, ResidentMemory.NONE);
+            ShardFolder shard = new ShardFolder(folder, Runnable::run, ResidentMemory.NONE, DiskSpace::of);
             long pagedIn = SearchedParts.pageIn(shard, SegmentCores.readInfo(directory, "_0"));
             assertThat(pagedIn).isBetween(4_000L, directory.fileLength("_0.cfs") / 20);
         }

@@ -29,6 +29,9 @@ public record JobStep(
     /** A tally is in every manifest of its shard. */
     private static final int MAX_FAILURES = 5;
 
+    /** More than a tally takes in a log record, with that many reasons of the longest. */
+    public static final int MAX_TALLY_BYTES = MAX_FAILURES * (14 << 10);
+
     public JobStep(long job, String index, long after, List<Long> positions, long end, boolean proceeds) {
         this(job, index, after, positions, end, proceeds, ANYWHERE);
     }

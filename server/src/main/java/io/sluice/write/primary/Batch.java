@@ -2,9 +2,12 @@ package io.sluice.write.primary;
 
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.Amendment;
+import io.sluice.index.document.MetadataFields;
+import io.sluice.index.folder.DiskHeadroom;
 import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.write.Document;
 import io.sluice.write.LeftOut;
+import io.sluice.write.MarkerKey;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
@@ -41,8 +44,14 @@ final class Batch {
     /** A rebuild should not fail on a document that a faster machine accepted. */
     private static final Duration TIME_TO_ANALYZE_A_COPY = Duration.ofSeconds(20);
 
-    /** Its id, its revision and its part of the receipt. */
-    private static final int LOGGED_BESIDE_A_SOURCE = 640;
+    /** Writes whose new fields are stored go into the log together with all before them, so a batch with new fields ends at this growth. */
+    private static final long MAX_GROWTH_WITH_NEW_FIELDS = 3 << 20;
+
+    /** What a delete marker or a row of edits takes on disk beside its id, as a rule. */
+    private static final int DISK_BYTES_FOR_ANY_WRITE = 64;
+
+    /** A flush writes its files, and then copies them into one. */
+    private static final int DISK_COPIES = 2;
 
     private static final Logger LOG = LoggerFactory.getLogger(Batch.class);
 
@@ -56,11 +65,12 @@ final class Batch {
 
     private final List<Outcome> outcomes = new ArrayList<>();
     /** What the index does not show: writes that are only rehearsed, and deletes, whose markers come with the record. */
-    private final Map<String, IOSupplier<Document>> latest = new HashMap<>();
+    private final Map<MarkerKey, IOSupplier<Document>> latest = new HashMap<>();
 
     private final List<Logged> written = new ArrayList<>();
     private final WriteMemory memory;
     private final LogRoom room;
+    private final ShardSpace.Claim space;
     private final int threads;
     private final IndexedAhead ahead;
     private final AtomicLong loadedBytes = new AtomicLong();
@@ -70,6 +80,12 @@ final class Batch {
 
     /** Of the writes that are decided; see {@link LogRoom}. */
     private long growth;
+
+    /** Of all its writes, if it was rehearsed. */
+    private long rehearsedGrowth;
+
+    /** What {@link #reserveDisk} has reckoned for the writes beside their claims of memory. */
+    private long diskBytesOfIds;
 
     /** The operations at the positions in {@code failed} are known to fail, since their new fields were refused. Those for which {@code memory} has no room are refused. */
     Batch(
@@ -81,7 +97,9 @@ final class Batch {
             OriginalsMet originals,
             WriteMemory memory,
             LogRoom room,
+            ShardSpace.Claim space,
             int threads) {
+        this.space = space;
         this.memory = memory;
         this.room = room;
         this.threads = threads;
@@ -103,9 +121,10 @@ final class Batch {
      * @return the writes to take through the catalog before the batch can be applied, by position; none if no field is new
      */
     Map<Integer, Mappings.Need> prepare(long term, int deciders) throws IOException {
-        Set<String> ids = new HashSet<>();
+        Set<MarkerKey> keys = new HashSet<>();
         int[] firsts = IntStream.range(0, prepared.length)
-                .filter(i -> !failed.containsKey(i) && ids.add(operations.get(i).id()))
+                .filter(i ->
+                        !failed.containsKey(i) && keys.add(operations.get(i).key()))
                 .toArray();
         failed.forEach((i, failure) -> {
             if (i < length) prepared[i] = new Decision.Answer(new Outcome.Failed(failure));
@@ -117,6 +136,8 @@ final class Batch {
                         Math.min(deciders, firsts.length / IndexedAhead.DOCUMENTS_FOR_A_THREAD),
                         piece -> prepared[firsts[piece]] = decide(operations.get(firsts[piece])));
         documents.pace().onRead(loadedBytes.get());
+        for (int position : firsts)
+            prepared[position] = withinDocumentLimit(Objects.requireNonNull(prepared[position]));
         Map<Integer, Mappings.Need> needs = new LinkedHashMap<>();
         memory.beginLookingAhead();
         for (int i = 0; i < prepared.length && !endsBatch(prepared[i]); i++) {
@@ -127,7 +148,8 @@ final class Batch {
         }
         if (hasNewFields(needs)
                 && (needs.keySet().stream().anyMatch(i -> prepared[i] == null)
-                        || IntStream.range(0, length).anyMatch(this::isLaterScript)
+                        || IntStream.range(0, length).anyMatch(this::isLaterChange)
+                        || growthOfFirst(length) > MAX_GROWTH_WITH_NEW_FIELDS
                         || needs.values().stream().anyMatch(need -> need.costlyRefusal() != null)
                         || decider.schema().mayMapIgnoredValues())) needs = rehearse(term);
         return hasNewFields(needs) ? needs : Map.of();
@@ -158,8 +180,18 @@ final class Batch {
         return prepared.length;
     }
 
-    /** After {@link #prepare}. */
-    long growthOfFirst(int count) {
+    /** After {@link #prepare}: the growth without which it cannot begin. */
+    long growthOfInseparable() {
+        return Math.max(
+                room.inseparable().growth(), growthOfFirst(room.inseparable().writes()));
+    }
+
+    /** After {@link #prepare} has found new fields: the growth of the writes that will then be inseparable, or more. */
+    long growthThroughNewFields() {
+        return Math.max(rehearsedGrowth, growthOfFirst(length));
+    }
+
+    private long growthOfFirst(int count) {
         long sum = 0;
         for (int i = 0; i < Math.min(count, length); i++) sum += growthOf(i, prepared[i]);
         return sum;
@@ -175,13 +207,65 @@ final class Batch {
 
     private boolean tryReserve(int position, @Nullable Decision decision) {
         growth += growthOf(position, decision);
-        return room.tryCover(growth) || position < room.inseparable();
+        return room.tryCover(growth) || position < room.inseparable().writes();
     }
 
     private long growthOf(int position, @Nullable Decision decision) {
-        return decision instanceof Decision.Write || decision instanceof Decision.NeedsMapping
-                ? Math.max(0, decision.sourceBytes() - operations.get(position).costBytes() + LOGGED_BESIDE_A_SOURCE)
-                : 0;
+        return LogRoom.growthOf(
+                operations.get(position), position == 0 ? null : operations.get(position - 1), decision);
+    }
+
+    /** After {@link #prepare}: reserves disk for the decided writes, or says why it cannot. */
+    DiskHeadroom.@Nullable Shortage reserveDisk() {
+        for (int i = 0; i < length; i++) {
+            if (!(prepared[i] instanceof Decision.Answer))
+                diskBytesOfIds +=
+                        DISK_BYTES_FOR_ANY_WRITE + operations.get(i).id().length();
+        }
+        return diskBytesOfIds == 0 ? null : space.tryCoverDisk(diskBytes(), firstGrowing() < 0);
+    }
+
+    private long diskBytes() {
+        return DISK_COPIES * (diskBytesOfIds + memory.claimedBytes());
+    }
+
+    /** After {@link #prepare}: how many of the first operations a full disk does not stop, if it stops any. */
+    int lengthBeforeGrowth() {
+        return Math.max(0, firstGrowing());
+    }
+
+    /** The position of the first write that may add to the index, or -1. */
+    private int firstGrowing() {
+        for (int i = 0; i < length; i++) {
+            if (mayGrow(i, prepared[i])) return i;
+        }
+        return -1;
+    }
+
+    private boolean mayGrow(int position, @Nullable Decision decision) {
+        return switch (decision) {
+            case Decision.Write write -> write.source() != null;
+            case Decision.Amend _, Decision.NeedsMapping _ -> true;
+            case Decision.Answer _, Decision.Unfit _ -> false;
+            case null -> !(operations.get(position).action() instanceof Operation.Delete);
+        };
+    }
+
+    /** For a write that is decided only as the batch is applied. */
+    private boolean tryReserveLater(int position, @Nullable Decision decision) {
+        return tryReserve(position, decision)
+                && (!mayGrow(position, decision) || space.tryCoverDisk(diskBytes(), false) == null);
+    }
+
+    /** The decision, or its refusal. How many nested objects a write has is known only once its fields are mapped. */
+    private Decision withinDocumentLimit(Decision decision) {
+        SluiceException refusal = switch (decision) {
+            case Decision.Write write
+            when write.source() != null -> space.tryAddDocs(MetadataFields.docsIn(write.fields()));
+            case Decision.NeedsMapping _ -> space.tryAddDocs(1);
+            default -> null;
+        };
+        return refusal == null ? decision : new Decision.Answer(new Outcome.Failed(refusal));
     }
 
     /** After {@link #prepare}: the operation's outcome, if it is sure to change nothing. */
@@ -193,6 +277,11 @@ final class Batch {
     /** Its new fields cannot be told without the source that the writes before it leave. */
     private boolean isLaterScript(int position) {
         return prepared[position] == null && operations.get(position).action() instanceof Operation.Scripted;
+    }
+
+    /** Nor can its size. */
+    private boolean isLaterChange(int position) {
+        return prepared[position] == null && operations.get(position).action() instanceof Operation.Change;
     }
 
     private static boolean hasNewFields(Map<Integer, Mappings.Need> needs) {
@@ -214,6 +303,13 @@ final class Batch {
             String id = operations.get(i).id();
             Decision decision = prepared[i] != null ? prepared[i] : decide(operations.get(i));
             if (cutIfPassIsOver(i, decision) || endsBatch(decision)) break;
+            long grown = rehearsedGrowth + growthOf(i, decision);
+            if (grown > Math.max(rehearsedGrowth, MAX_GROWTH_WITH_NEW_FIELDS)
+                    && i >= room.inseparable().writes()) {
+                cutTo(i);
+                break;
+            }
+            rehearsedGrowth = grown;
             long nextSeqNo = seqNo + 1;
             IOSupplier<Document> document;
             boolean addsFields = false;
@@ -236,7 +332,7 @@ final class Batch {
             }
             if (!ignored.accept(i, document, schema.current(), addsFields)) continue;
             seqNo++;
-            latest.put(id, document);
+            latest.put(operations.get(i).key(), document);
         }
         cutTo(ignored.writesThatGoTogether(schema.current(), length));
         needs.keySet().removeIf(position -> position >= length);
@@ -279,7 +375,13 @@ final class Batch {
     }
 
     void apply(long term) throws IOException {
+        long bufferedBefore = documents.unflushedBytes();
         applyOperations(term);
+        if (written.isEmpty()) return;
+        // Lucene's buffer shows what the claims of memory miss, such as one text that many fields index.
+        space.onApplied(
+                written.getLast().document().revision().seqNo(),
+                DISK_COPIES * (documents.unflushedBytes() - bufferedBefore));
         written.addAll(originals.markersAfter(written));
     }
 
@@ -293,13 +395,14 @@ final class Batch {
             if (refusal == null) ahead.from(i, prepared, ledger.nextSeqNo() + written.size(), term, indexers);
             boolean isLater = prepared[i] == null;
             boolean isLaterScript = isLaterScript(i);
-            Decision decision = prepared[i] != null || refusal != null ? prepared[i] : decide(operation);
+            Decision decision =
+                    prepared[i] != null || refusal != null ? prepared[i] : withinDocumentLimit(decide(operation));
             prepared[i] = null;
             // The router sends the rest again, and there this write is the first on its id.
             if (isLaterScript && decision instanceof Decision.NeedsMapping) return;
             // It does so here too, behind the writes that have been waiting.
             if (i > 0 && refusal == null && WriteMemory.isForNextTurn(decision)) return;
-            if (isLater && refusal == null && !tryReserve(i, decision)) return;
+            if (isLater && refusal == null && !tryReserveLater(i, decision)) return;
             Outcome outcome = refusal != null
                     ? refusal
                     : switch (Objects.requireNonNull(decision)) {
@@ -336,10 +439,13 @@ final class Batch {
     private Decision decide(Operation operation) throws IOException {
         boolean isUpdate = operation.action() instanceof Operation.Change;
         if (isUpdate && loadedBytes.get() > MAX_DOCUMENT_BYTES) return new Decision.Answer(tooManyBytes());
-        IOSupplier<Document> unindexed = latest.get(operation.id());
+        MarkerKey key = operation.key();
+        IOSupplier<Document> unindexed = latest.get(key);
         Document earlier = unindexed == null ? null : unindexed.get();
         if (isUpdate && earlier != null) loadedBytes.addAndGet(earlier.sourceBytes());
         if (earlier != null) return decide(operation, orCarriedMarker(operation, LatestDocument.unindexed(earlier)));
+        if (!key.isDocument())
+            return decide(operation, LatestDocument.unindexed(ledger.markers().find(key)));
         List<Amendment.Edit> edits = decider.plainEditsOf(operation);
         LatestDocument changed = edits == null ? null : documents.findChangedBy(operation.id(), edits);
         originals.onMet(operation, changed);
@@ -349,7 +455,7 @@ final class Batch {
                     : memory.decide(operation, null, _ -> decider.amend(operation, changed, edits));
         LatestDocument current = documents.findHeld(operation.id(), decider.wantsSource(operation));
         originals.onMet(operation, current);
-        if (current == null) current = LatestDocument.unindexed(ledger.markers().find(operation.id()));
+        if (current == null) current = LatestDocument.unindexed(ledger.markers().find(key));
         if (isUpdate && current != null)
             loadedBytes.addAndGet(current.document().sourceBytes());
         return decide(operation, orCarriedMarker(operation, current));
@@ -384,17 +490,18 @@ final class Batch {
         Operation operation = operations.get(position);
         Document document =
                 new Document(operation.id(), nextRevision(write.version(), term), write.routing(), write.source());
+        MarkerKey key = operation.key();
         try {
-            ahead.store(position, document, write);
+            if (key.isDocument()) ahead.store(position, document, write);
         } catch (AlreadyClosedException e) {
             throw new IOException(e);
         } catch (RuntimeException e) {
             return new Outcome.Failed(
                     SluiceException.illegalArgument(Objects.requireNonNullElseGet(e.getMessage(), e::toString)));
         }
-        if (document.deleted()) latest.put(document.id(), known(document));
-        else latest.remove(document.id());
-        written.add(Logged.whole(document, write.reroutes()));
+        if (document.deleted()) latest.put(key, known(document));
+        else latest.remove(key);
+        written.add(key.isDocument() ? Logged.whole(document, write.reroutes()) : Logged.marker(key.scope(), document));
         return outcome(operation, write.result(), document.revision(), write.source());
     }
 

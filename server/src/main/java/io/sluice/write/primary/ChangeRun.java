@@ -1,6 +1,7 @@
 package io.sluice.write.primary;
 
 import io.sluice.write.Document;
+import io.sluice.write.MarkerKey;
 import io.sluice.write.Operation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record ChangeRun(List<Change> changes, long throughSeqNo, long asOfSeqNo, long left) {
     /**
-     * One id.
+     * One id's document, or one of its markers in another scope.
      *
      * @param seqNo of the write that brought it into the run
      * @param document the document or its delete marker, or null if there is neither
      * @param mayHaveLeft whether it was deleted or given another routing key, so that an older copy may lie in any shard
      */
-    public record Change(String id, long seqNo, @Nullable Document document, boolean mayHaveLeft) {
+    public record Change(
+            MarkerKey key, long seqNo, @Nullable Document document, boolean mayHaveLeft) {
+
         public long costBytes() {
             return Operation.OVERHEAD_BYTES + (document == null ? 0L : document.sourceBytes());
         }

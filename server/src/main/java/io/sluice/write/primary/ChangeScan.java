@@ -5,6 +5,7 @@ import io.sluice.index.document.Families;
 import io.sluice.index.document.MetadataFields;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.write.Document;
+import io.sluice.write.MarkerKey;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,7 +30,7 @@ final class ChangeScan implements AutoCloseable {
     private static final int READ_AHEAD = 32;
 
     /** A marker, which is shown only until it expires. */
-    record Mark(String id, long seqNo, @Nullable Document shown) {}
+    record Mark(MarkerKey key, long seqNo, @Nullable Document shown) {}
 
     private record Entry(long seqNo, int doc, @Nullable Mark mark) {}
 
@@ -104,10 +105,11 @@ final class ChangeScan implements AutoCloseable {
         Mark mark = entry.mark();
         if (mark == null) {
             Document document = ShardDocuments.from(stored.read(entry.doc(), true));
-            return new ChangeRun.Change(document.id(), entry.seqNo(), document, false);
+            return new ChangeRun.Change(MarkerKey.ofDocument(document.id()), entry.seqNo(), document, false);
         }
-        Document since = Reads.findPublished(view, mark.id());
-        return new ChangeRun.Change(mark.id(), entry.seqNo(), since == null ? mark.shown() : since, true);
+        Document since =
+                mark.key().isDocument() ? Reads.findPublished(view, mark.key().id()) : null;
+        return new ChangeRun.Change(mark.key(), entry.seqNo(), since == null ? mark.shown() : since, true);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.sluice.write.primary;
 
-import io.sluice.write.ReplacedOriginal;
+import io.sluice.write.MarkerKey;
+import io.sluice.write.MarkerScope;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ final class ChangeTail {
     private static final int MOST_IDS = 20_000;
 
     /** An id's marker has a place of its own, since a successor sends only the markers that are past the cursor. */
-    record Key(String id, boolean ofMarker) {}
+    record Key(MarkerKey subject, boolean ofMarker) {}
 
     private final LinkedHashMap<Key, Long> seqNos = new LinkedHashMap<>();
     private long startsAfter;
@@ -29,8 +30,8 @@ final class ChangeTail {
     void add(List<Logged> writes, CompletableFuture<Void> stored) {
         logged = stored;
         for (Logged write : writes) {
-            if (write.leavesMarker() && ReplacedOriginal.isName(write.document().id())) continue;
-            Key key = new Key(write.document().id(), write.leavesMarker());
+            if (write.scope().equals(MarkerScope.REPLACED_ORIGINAL)) continue;
+            Key key = new Key(write.key(), write.leavesMarker());
             seqNos.putLast(key, write.document().revision().seqNo());
             if (seqNos.size() > MOST_IDS) startsAfter = seqNos.pollFirstEntry().getValue();
         }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Which of one source shard's copies a rebuild's target passes over. An id is unique only within a shard, so documents from two shards of
  * the source can meet here. Each shard may touch only its own, which the routing key tells.
  *
- * @param carriesMarkers whether the source's markers have names of their own here; see {@link Lineage}
+ * @param carriesMarkers whether the source's markers have a scope of their own here; see {@link Lineage}
  */
 record CopyRules(IndexMetadata source, int sourceShard, boolean carriesMarkers) {
     private static final Outcome NOTHING_TO_DO = new Outcome.Written(Outcome.Result.NOOP, Revision.NONE, null);

@@ -4,7 +4,8 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.index.writer.MarkerFiles;
 import io.sluice.write.Document;
-import io.sluice.write.ReplacedOriginal;
+import io.sluice.write.MarkerKey;
+import io.sluice.write.MarkerScope;
 import io.sluice.write.Revision;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -67,27 +68,27 @@ final class DeleteMarkers {
     }
 
     @Nullable
-    Document find(String id) throws IOException {
-        Marker marker = search(id, keptFromMillis);
-        return marker == null ? null : unlessExpired(marker);
+    Document find(MarkerKey key) throws IOException {
+        Marker marker = search(key.name(), keptFromMillis);
+        return marker == null ? null : unlessExpired(key, marker);
     }
 
     /** Finds one that has expired too, as long as it is held. */
     @Nullable
-    Revision findHeld(String id) throws IOException {
-        Marker marker = search(id, Long.MIN_VALUE);
+    Revision findHeld(MarkerKey key) throws IOException {
+        Marker marker = search(key.name(), Long.MIN_VALUE);
         return marker == null ? null : marker.revision();
     }
 
-    private synchronized @Nullable Marker search(String id, long filedFromMillis) throws IOException {
-        Marker marker = recent.get(id);
+    private synchronized @Nullable Marker search(String name, long filedFromMillis) throws IOException {
+        Marker marker = recent.get(name);
         for (int i = tables.size() - 1; marker == null && i >= 0 && filed.get(i).newestMillis() >= filedFromMillis; i--)
-            marker = tables.get(i).find(id);
+            marker = tables.get(i).find(name);
         return marker;
     }
 
-    private @Nullable Document unlessExpired(Marker marker) {
-        return marker.madeMillis() < keptFromMillis ? null : new Document(marker.id(), marker.revision(), null, null);
+    private @Nullable Document unlessExpired(MarkerKey key, Marker marker) {
+        return marker.madeMillis() < keptFromMillis ? null : new Document(key.id(), marker.revision(), null, null);
     }
 
     /** All from after that sequence number up to some later one, in no order, and at most a file's worth. Empty if there are none. */
@@ -102,8 +103,9 @@ final class DeleteMarkers {
                     : recent.values().iterator();
             markers.forEachRemaining(marker -> {
                 long own = marker.revision().seqNo();
-                if (own > seqNo && !ReplacedOriginal.isName(marker.id()))
-                    found.add(new ChangeScan.Mark(marker.id(), own, unlessExpired(marker)));
+                MarkerKey key = MarkerKey.ofName(marker.name());
+                if (own > seqNo && !key.scope().equals(MarkerScope.REPLACED_ORIGINAL))
+                    found.add(new ChangeScan.Mark(key, own, unlessExpired(key, marker)));
             });
         }
         return found;
@@ -128,9 +130,10 @@ final class DeleteMarkers {
     }
 
     /** Takes note of a write that leaves a marker. */
-    void record(Document written, long nowMillis) throws IOException {
-        forget(written.id());
-        remember(new Marker(written.id(), written.revision(), nowMillis - originMillis));
+    void record(MarkerKey key, Revision revision, long nowMillis) throws IOException {
+        String name = key.name();
+        forget(name);
+        remember(new Marker(name, revision, nowMillis - originMillis));
         if (recentBytes > MAX_RECENT_BYTES) fileRecent();
     }
 
@@ -170,7 +173,7 @@ final class DeleteMarkers {
         out.number(clock).number(keptFromMillis);
         out.list(filed, (file, _) -> out.string(file.name()).number(file.newestMillis()));
         out.list(recent.values(), (marker, _) -> {
-            marker.revision().writeTo(out.string(marker.id()));
+            marker.revision().writeTo(out.string(marker.name()));
             out.number((clock - marker.madeMillis()) / 1000);
         });
     }
@@ -188,12 +191,12 @@ final class DeleteMarkers {
     }
 
     private void remember(Marker marker) {
-        recent.put(marker.id(), marker);
-        recentBytes += BYTES_BESIDE_ID + marker.id().length();
+        recent.put(marker.name(), marker);
+        recentBytes += BYTES_BESIDE_ID + marker.name().length();
     }
 
-    private void forget(String id) {
-        if (recent.remove(id) != null) recentBytes -= BYTES_BESIDE_ID + id.length();
+    private void forget(String name) {
+        if (recent.remove(name) != null) recentBytes -= BYTES_BESIDE_ID + name.length();
     }
 
     private void drop(int place) throws IOException {

@@ -2,10 +2,13 @@ package io.sluice.write.primary;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.Formats;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.RecordStart;
 import io.sluice.write.JobTally;
 import io.sluice.write.message.BatchStamp;
+import io.sluice.write.message.CopyStep;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,13 +38,22 @@ record LogRecord(
     static LogRecord parse(byte[] bytes) {
         Decoder in = RecordStart.open(bytes);
         RecordStart start = RecordStart.readFrom(in);
-        return new LogRecord(
+        var record = new LogRecord(
                 start.number(),
                 start.definition(),
                 BatchStamp.readFrom(in),
                 in.bytes(),
                 in.list(Logged::readFrom),
                 in.remaining() == 0 ? null : JobTally.readFrom(in));
+        return in.format() < Formats.FIRST_TAGGED ? record.withLegacyScopes() : record;
+    }
+
+    private LogRecord withLegacyScopes() {
+        boolean ofCopies = tally != null && tally.job() >= CopyStep.FIRST_TALLY;
+        List<Logged> scoped = new ArrayList<>(written.size());
+        for (Logged write : written)
+            scoped.add(write.withLegacyScope(scoped.isEmpty() ? null : scoped.getLast(), ofCopies));
+        return new LogRecord(number, definition, stamp, receipt, scoped, tally);
     }
 
     byte[] toBytes() {

@@ -8,12 +8,13 @@ import java.util.Comparator;
 /**
  * A deleted document's last revision.
  *
+ * @param name that of its {@link io.sluice.write.MarkerKey}
  * @param madeMillis on its shard's clock; see {@link DeleteMarkers}
  */
-record Marker(String id, Revision revision, long madeMillis) {
-    /** As in a {@link MarkerTable}. The hash comes first, so that a search there seldom reads an id. */
+record Marker(String name, Revision revision, long madeMillis) {
+    /** As in a {@link MarkerTable}. The hash comes first, so that a search there seldom reads a name. */
     static final Comparator<Marker> ORDER =
-            Comparator.comparingInt((Marker marker) -> marker.id.hashCode()).thenComparing(Marker::id);
+            Comparator.comparingInt((Marker marker) -> marker.name.hashCode()).thenComparing(Marker::name);
 
     static Marker parse(byte[] bytes) {
         Decoder in = new Decoder(bytes);
@@ -21,7 +22,7 @@ record Marker(String id, Revision revision, long madeMillis) {
     }
 
     byte[] toBytes() {
-        Encoder out = new Encoder().string(id);
+        Encoder out = new Encoder().string(name);
         revision.writeTo(out);
         return out.number(madeMillis).toBytes();
     }

@@ -27,7 +27,7 @@ final class MarkerTable {
         this.slots = file.length() - Integer.BYTES - (long) count * Long.BYTES;
     }
 
-    /** Writes the markers of all the sources, each of which is in order, as one table. Of two for an id, the later stays. */
+    /** Writes the markers of all the sources, each of which is in order, as one table. Of two with one name, the later stays. */
     static void write(List<Iterator<Marker>> sources, long fromMillis, IndexOutput out) throws IOException {
         record Head(Marker marker, Iterator<Marker> rest) {}
         PriorityQueue<Head> heads = new PriorityQueue<>(Comparator.comparing(Head::marker, Marker.ORDER)
@@ -40,12 +40,12 @@ final class MarkerTable {
         String last = null;
         for (Head head = heads.poll(); head != null; head = heads.poll()) {
             Marker marker = head.marker();
-            if (!marker.id().equals(last) && marker.madeMillis() >= fromMillis) {
-                slots.add((long) marker.id().hashCode() << Integer.SIZE | out.getFilePointer());
+            if (!marker.name().equals(last) && marker.madeMillis() >= fromMillis) {
+                slots.add((long) marker.name().hashCode() << Integer.SIZE | out.getFilePointer());
                 byte[] bytes = marker.toBytes();
                 out.writeBytes(bytes, bytes.length);
             }
-            last = marker.id();
+            last = marker.name();
             if (head.rest().hasNext()) heads.add(new Head(head.rest().next(), head.rest()));
         }
         long[] written = slots.build().toArray();
@@ -58,13 +58,13 @@ final class MarkerTable {
     }
 
     @Nullable
-    Marker find(String id) throws IOException {
+    Marker find(String name) throws IOException {
         for (int low = 0, high = count - 1; low <= high; ) {
             int middle = (low + high) >>> 1;
-            int order = Integer.compare((int) (slot(middle) >> Integer.SIZE), id.hashCode());
+            int order = Integer.compare((int) (slot(middle) >> Integer.SIZE), name.hashCode());
             if (order == 0) {
                 Marker marker = at(middle);
-                order = marker.id().compareTo(id);
+                order = marker.name().compareTo(name);
                 if (order == 0) return marker;
             }
             if (order < 0) low = middle + 1;

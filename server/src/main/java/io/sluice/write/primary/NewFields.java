@@ -13,6 +13,7 @@ import io.sluice.write.WriteCondition;
 import io.sluice.write.message.Addressing;
 import io.sluice.write.message.ShardReply;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +38,7 @@ final class NewFields implements Mappings.Dependents {
     private final List<Operation> operations;
     private final Map<String, List<Integer>> positionsById = new HashMap<>();
     private int rounds;
+    private long logGrowth;
 
     NewFields(Mappings mappings, Scheduler scheduler, List<Operation> operations) {
         this.operations = operations;
@@ -53,13 +55,16 @@ final class NewFields implements Mappings.Dependents {
         return refused;
     }
 
-    /** How many of the first writes it takes to include all whose fields are stored. */
-    int writesPastRefusal() {
-        return added.stream().mapToInt(position -> position + 1).max().orElse(0);
+    /** The first writes, up to the last whose fields are stored. */
+    LogRoom.Inseparable inseparable() {
+        if (added.isEmpty()) return LogRoom.Inseparable.NONE;
+        return new LogRoom.Inseparable(Collections.max(added) + 1, logGrowth);
     }
 
     /** Stores the fields, or if there are none, reads a newer catalog. It fails with a 429 only if it has stored nothing. */
-    CompletableFuture<Void> learn(Map<Integer, Mappings.Need> needs, Addressing addressing, Deadline deadline) {
+    CompletableFuture<Void> learn(Turn.NeedsMapping needed, Addressing addressing, Deadline deadline) {
+        Map<Integer, Mappings.Need> needs = needed.additions();
+        logGrowth = Math.max(logGrowth, needed.logGrowth());
         if (rounds++ == MAX_ROUNDS) {
             return CompletableFuture.failedFuture(
                     SluiceException.rejected("the index's mapping keeps changing, or the index is being deleted"));

@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import io.sluice.write.MarkerScope;
 import io.sluice.write.Operation;
 import io.sluice.write.ReplacedOriginal;
 import io.sluice.write.WriteCondition;
@@ -41,8 +42,10 @@ final class OriginalsMet {
             String id = write.document().id();
             ReplacedOriginal original = byId.remove(id);
             if (original != null)
-                markers.add(Logged.whole(original.asMarker(
-                        id, written.getLast().document().revision().seqNo())));
+                markers.add(Logged.marker(
+                        MarkerScope.REPLACED_ORIGINAL,
+                        original.asMarker(
+                                id, written.getLast().document().revision().seqNo())));
         }
         return markers;
     }

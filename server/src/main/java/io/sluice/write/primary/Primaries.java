@@ -8,6 +8,7 @@ import io.sluice.cluster.Layout;
 import io.sluice.error.Failures;
 import io.sluice.id.ShardId;
 import io.sluice.index.LuceneStorage;
+import io.sluice.index.writer.DocumentLimit;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
@@ -15,6 +16,7 @@ import io.sluice.memory.MemoryLedger;
 import io.sluice.runtime.HelperPool;
 import io.sluice.runtime.Scheduler;
 import io.sluice.shard.CommitPoint;
+import io.sluice.shard.Crowding;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.transport.Transport;
@@ -28,6 +30,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -99,6 +102,16 @@ public final class Primaries implements AutoCloseable {
     /** The longest that a request has now waited for its turn at any primary. */
     public long delayMillis() {
         return active.values().stream().mapToLong(ShardQueue::delayMillis).max().orElse(0);
+    }
+
+    /** The Lucene documents of each primary that is near its {@link DocumentLimit}. It does not block. */
+    public Map<ShardId, Long> nearDocumentLimit() {
+        Map<ShardId, Long> near = new TreeMap<>();
+        active.forEach((shard, queue) -> {
+            long docs = queue.docsInShard();
+            if (DocumentLimit.pressureAt(docs) != Crowding.NONE) near.put(shard, docs);
+        });
+        return near;
     }
 
     /** Opens a primary, as {@link ShardHost#promote} describes. It blocks. */

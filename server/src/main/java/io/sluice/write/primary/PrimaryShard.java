@@ -7,6 +7,7 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.index.LuceneStorage;
+import io.sluice.index.folder.DiskHeadroom;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.memory.MemoryBudget;
@@ -49,6 +50,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PrimaryShard implements Primary {
     private static final long SEAL_CHECK_MILLIS = 2_000;
+    private static final long DISK_POLL_MILLIS = 250;
 
     /** After that long without a capture, a load may have left more than writes should wait for. */
     private static final long PILED_UP_MILLIS = 2_000;
@@ -60,6 +62,7 @@ final class PrimaryShard implements Primary {
     private final Host host;
     private final ShardDocuments documents;
     private final WriteLedger ledger;
+    private final ShardSpace space;
     private final WriteLoadDetector writeLoad = new WriteLoadDetector();
     private final WriteTimes writeTimes;
     private final HeldChoices choices;
@@ -108,6 +111,7 @@ final class PrimaryShard implements Primary {
         this.host = host;
         this.documents = new ShardDocuments(writer, host.helpers());
         this.ledger = ledger;
+        this.space = new ShardSpace(storage, writer);
         this.hold = host.mappings().switchHold(host.scheduler());
         this.choices = new HeldChoices(host.budget(), host.scheduler());
         this.writeTimes = new WriteTimes(host.scheduler().millis(), new SendTimeClock(host.scheduler())::aheadMillis);
@@ -179,6 +183,11 @@ final class PrimaryShard implements Primary {
         tail = next;
     }
 
+    /** As {@link ShardWriter#docsInShard}. */
+    long docsInShard() {
+        return writer.docsInShard();
+    }
+
     boolean isActive() {
         return state == State.ACTIVE;
     }
@@ -188,7 +197,7 @@ final class PrimaryShard implements Primary {
             boolean inDoubt,
             boolean mayWait,
             Map<Integer, SluiceException> failed,
-            int inseparable)
+            LogRoom.Inseparable inseparable)
             throws IOException {
         if (!isActive()) return Turn.answered(new ShardReply.NotHere());
         JobStep step = request.step();
@@ -211,7 +220,7 @@ final class PrimaryShard implements Primary {
         } catch (SluiceException stalled) {
             return new Turn.Answered(refuseUnlessDeposed(stalled));
         }
-        try (LogRoom room = new LogRoom(link, request.costBytes(), mayWait, inseparable)) {
+        try (LogRoom room = new LogRoom(link, request, mayWait, inseparable)) {
             Turn without = reserve(room, 0);
             return without != null ? without : writeAdmitted(request, inDoubt, failed, room);
         }
@@ -288,7 +297,8 @@ final class PrimaryShard implements Primary {
             LogRoom room)
             throws IOException {
         for (List<Operation> operations = request.operations(); ; ) {
-            try (MemoryClaim claim = host.budget().open()) {
+            try (MemoryClaim claim = host.budget().open();
+                    ShardSpace.Claim taken = space.claim(request.addressing().copy() != null)) {
                 WriteMemory memory = new WriteMemory(
                         claim,
                         host.memory().trustedCharacters(documents),
@@ -302,6 +312,7 @@ final class PrimaryShard implements Primary {
                         new OriginalsMet(lastOriginal, request.step()),
                         memory,
                         room,
+                        taken,
                         host.memory().threadsFor(documents));
                 Map<Integer, Mappings.Need> additions =
                         batch.prepare(term, host.memory().decidersFor(documents));
@@ -309,7 +320,12 @@ final class PrimaryShard implements Primary {
                 JobStep step = request.step();
                 if (step != null) length = step.allowed(ledger.tallyOf(step), length, batch::foreseen);
                 if (length >= operations.size()) {
-                    long least = batch.growthOfFirst(room.inseparable());
+                    DiskHeadroom.Shortage shortage = batch.reserveDisk();
+                    if (shortage != null) length = batch.lengthBeforeGrowth();
+                    if (shortage != null && length == 0) return withoutDisk(shortage, room.mayWait());
+                }
+                if (length >= operations.size()) {
+                    long least = batch.growthOfInseparable();
                     Turn without = room.tryCover(least) ? null : reserve(room, least);
                     if (without != null) return without;
                     length = batch.reserveLog();
@@ -320,12 +336,22 @@ final class PrimaryShard implements Primary {
                 }
                 Turn turn = additions.isEmpty()
                         ? applyIfActive(batch, request, inDoubt, definition)
-                        : new Turn.NeedsMapping(additions);
+                        : new Turn.NeedsMapping(additions, batch.growthThroughNewFields());
                 // Lucene's buffer stays claimed until the node is within its limit again.
                 if (memory.isHeavy()) relieveMemory();
                 return turn;
             }
         }
+    }
+
+    /** A load on a small disk is slowed to the pace of its checkpoints, and is refused only once the disk is really full. */
+    private Turn withoutDisk(DiskHeadroom.Shortage shortage, boolean mayWait) {
+        if (!shortage.passing() || !mayWait)
+            return new Turn.Answered(refuseUnlessDeposed(ShardSpace.refusalFor(shortage)));
+        if (storage.headroom().holdsRoom()) link.awaitVisible(maxSeqNo, true);
+        return new Turn.NeedsRoom(host.scheduler()
+                .completeOnTimeout(new CompletableFuture<>(), true, DISK_POLL_MILLIS)
+                .thenAccept(_ -> {}));
     }
 
     /**
@@ -528,6 +554,7 @@ final class PrimaryShard implements Primary {
         stop();
         choices.close();
         host.memory().remove(documents);
+        storage.headroom().releaseAll();
         writer.close();
     }
 }

@@ -5,6 +5,8 @@ import io.sluice.index.document.MetadataFields;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.write.Document;
+import io.sluice.write.MarkerKey;
+import io.sluice.write.MarkerScope;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.ReplacedOriginal;
@@ -57,7 +59,7 @@ final class Reads {
     }
 
     private static @Nullable Document findReplaced(Operation get, DeleteMarkers markers) throws IOException {
-        Revision marker = markers.findHeld(ReplacedOriginal.nameOf(get.id()));
+        Revision marker = markers.findHeld(new MarkerKey(MarkerScope.REPLACED_ORIGINAL, get.id()));
         return marker != null && marker.seqNo() > get.condition().value()
                 ? new Document(get.id(), marker, null, new byte[0])
                 : null;

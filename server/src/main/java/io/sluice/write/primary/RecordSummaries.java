@@ -3,7 +3,6 @@ package io.sluice.write.primary;
 import io.sluice.catalog.Definition;
 import io.sluice.shard.HistoryContext;
 import io.sluice.shard.WriteCounts;
-import io.sluice.write.ReplacedOriginal;
 import java.util.List;
 
 /** Tells replication and a shard's history what is in a log record. */
@@ -18,7 +17,7 @@ public final class RecordSummaries {
         for (Logged write : record.written()) {
             if (write.edits() != null) amended++;
             else if (!write.document().deleted()) whole++;
-            else if (!ReplacedOriginal.isName(write.document().id())) deleted++;
+            else if (write.scope().isDocument()) deleted++;
         }
         return new HistoryContext.Gist(
                 record.number(), idOf(record.definition()), new WriteCounts(whole, amended, deleted));

@@ -71,6 +71,7 @@ final class Replay {
             ledger.record(record, nowMillis);
             ledger.usedMapping(mapping.version());
             for (Logged write : record.written()) {
+                if (!write.scope().isDocument()) continue;
                 if (ledger.hasGap() && write.edits() != null) {
                     apply(steps, documents, memory, budget);
                     steps.clear();

@@ -3,6 +3,7 @@ package io.sluice.write.primary;
 import io.sluice.index.ShardView;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.Document;
+import io.sluice.write.MarkerKey;
 import io.sluice.write.message.ShardReply;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -93,7 +94,9 @@ public final class ShardChanges implements AutoCloseable {
     /** How the first of those ids stand now. The run ends where it began, at {@code seqNo}. */
     public ChangeRun latestOf(Collection<String> ids, long seqNo, ChangeRun.Size size) {
         Map<ChangeTail.Key, Long> wanted = new LinkedHashMap<>();
-        ids.stream().limit(size.changes()).forEach(id -> wanted.put(new ChangeTail.Key(id, false), seqNo));
+        ids.stream()
+                .limit(size.changes())
+                .forEach(id -> wanted.put(new ChangeTail.Key(MarkerKey.ofDocument(id), false), seqNo));
         return onceLogged(inTurn(() -> take(wanted, size, seqNo)));
     }
 
@@ -101,12 +104,12 @@ public final class ShardChanges implements AutoCloseable {
         List<ChangeRun.Change> changes = new ArrayList<>();
         long bytes = 0;
         for (Map.Entry<ChangeTail.Key, Long> entry : seqNos.entrySet()) {
-            String id = entry.getKey().id();
-            Document found = parts.documents().find(id, true);
+            MarkerKey key = entry.getKey().subject();
+            Document found = key.isDocument() ? parts.documents().find(key.id(), true) : null;
             changes.add(new ChangeRun.Change(
-                    id,
+                    key,
                     entry.getValue(),
-                    found == null ? primary.markers().find(id) : found,
+                    found == null ? primary.markers().find(key) : found,
                     entry.getKey().ofMarker()));
             bytes += changes.getLast().costBytes();
             if (bytes >= size.bytes() || changes.size() == size.changes()) break;

@@ -138,6 +138,10 @@ final class ShardQueue {
         turns.submit(pools.small(), primary::expire);
     }
 
+    long docsInShard() {
+        return primary.docsInShard();
+    }
+
     long delayMillis() {
         return turns.delay().toMillis();
     }
@@ -159,7 +163,7 @@ final class ShardQueue {
         return inTurn(envelope, () -> {
             CompletableFuture<Void> ahead = reservationOf(writes);
             if (ahead != null) return ahead.thenCompose(_ -> write(envelope, writes));
-            return switch (attempt(envelope, writes, Map.of(), 0)) {
+            return switch (attempt(envelope, writes, Map.of(), LogRoom.Inseparable.NONE)) {
                 case Turn.Answered answered -> answered.reply();
                 case Turn.NeedsMapping needed -> writeAfterMapping(envelope, writes, needed);
                 // It gives up its turn meanwhile, so that gets go on.
@@ -169,7 +173,10 @@ final class ShardQueue {
     }
 
     private Turn attempt(
-            WriteEnvelope envelope, ShardRequest.Writes writes, Map<Integer, SluiceException> failed, int inseparable)
+            WriteEnvelope envelope,
+            ShardRequest.Writes writes,
+            Map<Integer, SluiceException> failed,
+            LogRoom.Inseparable inseparable)
             throws IOException {
         // Its client may have written something newer since.
         if (isGivenUp(envelope)) return Turn.answered(new ShardReply.NotHere());
@@ -210,7 +217,7 @@ final class ShardQueue {
 
     private CompletableFuture<Turn.Answered> learnAndTryAgain(
             WriteEnvelope envelope, ShardRequest.Writes writes, NewFields fields, Turn.NeedsMapping needed) {
-        return fields.learn(needed.additions(), writes.addressing(), postmarks.deadlineOf(envelope))
+        return fields.learn(needed, writes.addressing(), postmarks.deadlineOf(envelope))
                 .thenCompose(_ -> tryAgain(envelope, writes, fields));
     }
 
@@ -219,9 +226,7 @@ final class ShardQueue {
             WriteEnvelope envelope, ShardRequest.Writes writes, NewFields fields) {
         long sinceMillis = scheduler.millis();
         CompletableFuture<Turn> turn = new CompletableFuture<>();
-        submit(
-                envelope,
-                () -> complete(turn, () -> attempt(envelope, writes, fields.refused(), fields.writesPastRefusal())));
+        submit(envelope, () -> complete(turn, () -> attempt(envelope, writes, fields.refused(), fields.inseparable())));
         return turn.thenCompose(outcome -> switch (outcome) {
             case Turn.Answered answered -> CompletableFuture.completedFuture(answered);
             case Turn.NeedsMapping more -> learnAndTryAgain(envelope, writes, fields, more);

@@ -65,7 +65,7 @@ final class WriteLedger {
         else receipts.add(record.stamp(), record.receipt(), nowMillis);
         for (Logged write : record.written()) {
             Document document = write.document();
-            if (write.leavesMarker()) markers.record(document, nowMillis);
+            if (write.leavesMarker()) markers.record(write.key(), document.revision(), nowMillis);
             maxSeqNo = document.revision().seqNo();
         }
     }

@@ -123,6 +123,11 @@ final class WriteMemory {
         return decision instanceof Decision.Answer(Outcome.Failed(var cause)) && TURN_IS_OVER.equals(cause.reason());
     }
 
+    /** The heap that the decided writes take as sources, trees and terms. That is more than their segment takes on disk, as a rule. */
+    long claimedBytes() {
+        return memory.bytes();
+    }
+
     /** Whether it takes much of Lucene's buffer. Each thread that indexed a part of it would buffer the common terms again. */
     boolean isHeavy() {
         return unusualBytes.get() > LIGHT_BYTES;

@@ -4,8 +4,9 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.write.Document;
-import io.sluice.write.LeftOut;
 import io.sluice.write.Lineage;
+import io.sluice.write.MarkerKey;
+import io.sluice.write.MarkerScope;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Routing;
@@ -80,13 +81,14 @@ final class Copier {
     /** Completes with the reason for each id that was refused. The target then has no older state of those either. */
     CompletableFuture<Map<String, SluiceException>> send(ChangeRun run) {
         Map<String, SluiceException> reasons = new ConcurrentHashMap<>();
-        Map<Integer, Map<String, Operation>> copies = new TreeMap<>();
+        Map<Integer, Map<MarkerKey, Operation>> copies = new TreeMap<>();
         run.changes().forEach(change -> place(change, copies));
         return deliver(copies, run.asOfSeqNo(), reasons, FIRST_PAUSE_MILLIS)
                 .thenCompose(_ -> {
-                    Map<Integer, Map<String, Operation>> evictions = new TreeMap<>();
+                    Map<Integer, Map<MarkerKey, Operation>> evictions = new TreeMap<>();
                     for (ChangeRun.Change change : run.changes()) {
-                        Document refused = reasons.containsKey(change.id()) ? change.document() : null;
+                        MarkerKey key = change.key();
+                        Document refused = key.isDocument() && reasons.containsKey(key.id()) ? change.document() : null;
                         if (refused != null) leaveOut(refused, evictions);
                     }
                     return deliver(evictions, run.asOfSeqNo(), reasons, FIRST_PAUSE_MILLIS);
@@ -94,41 +96,47 @@ final class Copier {
                 .thenApply(_ -> reasons);
     }
 
-    private void leaveOut(Document refused, Map<Integer, Map<String, Operation>> into) {
+    private void leaveOut(Document refused, Map<Integer, Map<MarkerKey, Operation>> into) {
         // It spares the document itself, which a later try may have brought in before this arrives again.
         WriteCondition outdated = WriteCondition.outdatedBy(refused);
-        if (mixesMarkers) add(homeOf(refused), eviction(refused.id(), outdated.sparingMarkers()), into);
+        if (mixesMarkers)
+            add(homeOf(refused), eviction(MarkerKey.ofDocument(refused.id()), outdated.sparingMarkers()), into);
         else outdateEverywhere(refused, outdated, into);
         // Older writes are stopped, and the document itself can be mended and sent again after the switch.
         long older = refused.revision().version() - 1;
         if (older <= 0) return;
-        String name = LeftOut.nameOf(refused.id());
-        if (carriesMarkers) name = Lineage.carriedName(sourceSpread, sourceShard, name);
-        for (int shard : reach) add(shard, eviction(name, WriteCondition.copied(older)), into);
+        MarkerKey key = carried(new MarkerKey(MarkerScope.LEFT_OUT, refused.id()));
+        for (int shard : reach) add(shard, eviction(key, WriteCondition.copied(older)), into);
     }
 
     /** The source had the document after any delete that was copied, so no marker that its key leads to may count as later. */
     private void outdateEverywhere(
-            Document refused, WriteCondition outdated, Map<Integer, Map<String, Operation>> into) {
+            Document refused, WriteCondition outdated, Map<Integer, Map<MarkerKey, Operation>> into) {
         String key = Objects.requireNonNullElse(refused.routing(), refused.id());
         for (int shard : reach) {
-            add(shard, eviction(refused.id(), outdated), into);
+            add(shard, eviction(MarkerKey.ofDocument(refused.id()), outdated), into);
             for (Routing.Spread spread : lineage.merged())
-                add(shard, eviction(Lineage.carriedName(spread, spread.shardOf(key), refused.id()), outdated), into);
+                add(
+                        shard,
+                        eviction(
+                                new MarkerKey(
+                                        MarkerScope.DOCUMENT.carriedFrom(spread, spread.shardOf(key)), refused.id()),
+                                outdated),
+                        into);
         }
     }
 
-    private void place(ChangeRun.Change change, Map<Integer, Map<String, Operation>> into) {
+    private void place(ChangeRun.Change change, Map<Integer, Map<MarkerKey, Operation>> into) {
         Document document = change.document();
         byte[] source = document == null ? null : document.source();
         int home = -1;
         if (document != null && source != null) {
             home = homeOf(document);
             var version = WriteCondition.copied(document.revision().version());
-            add(home, new Operation(change.id(), document.routing(), version, new Operation.Index(source)), into);
+            add(home, new Operation(document.id(), document.routing(), version, new Operation.Index(source)), into);
         }
         if (!change.mayHaveLeft()) return;
-        for (Operation operation : absenceOf(change.id(), document)) {
+        for (Operation operation : absenceOf(change.key(), document)) {
             for (int shard : reach) {
                 if (shard != home) add(shard, operation, into);
             }
@@ -139,30 +147,35 @@ final class Copier {
      * For the shards where an id's document is not. They get its version even if it lives on under another key, since the source refuses
      * an older write under any key of this shard.
      */
-    private List<Operation> absenceOf(String id, @Nullable Document latest) {
-        Operation anyCopy = eviction(id, WriteCondition.outdatedBy(null));
+    private List<Operation> absenceOf(MarkerKey key, @Nullable Document latest) {
+        Operation anyCopy = eviction(key, WriteCondition.outdatedBy(null));
         if (latest == null) return List.of(anyCopy);
         var version = WriteCondition.copied(latest.revision().version());
-        return carriesMarkers && !Lineage.isCarriedName(id)
-                ? List.of(anyCopy, eviction(Lineage.carriedName(sourceSpread, sourceShard, id), version))
-                : List.of(eviction(id, version));
+        MarkerKey carried = carried(key);
+        return carried.equals(key) ? List.of(eviction(key, version)) : List.of(anyCopy, eviction(carried, version));
     }
 
-    private static Operation eviction(String id, WriteCondition condition) {
-        return new Operation(id, null, condition, new Operation.Delete());
+    /** The key in the target of a marker of this shard. One that was carried here keeps its origin. */
+    private MarkerKey carried(MarkerKey key) {
+        if (!carriesMarkers || key.scope().origin() != null) return key;
+        return new MarkerKey(key.scope().carriedFrom(sourceSpread, sourceShard), key.id());
     }
 
-    private static void add(int shard, Operation operation, Map<Integer, Map<String, Operation>> into) {
-        into.computeIfAbsent(shard, _ -> new LinkedHashMap<>()).put(operation.id(), operation);
+    private static Operation eviction(MarkerKey key, WriteCondition condition) {
+        return new Operation(key.id(), null, condition, new Operation.Delete(key.scope()));
+    }
+
+    private static void add(int shard, Operation operation, Map<Integer, Map<MarkerKey, Operation>> into) {
+        into.computeIfAbsent(shard, _ -> new LinkedHashMap<>()).put(operation.key(), operation);
     }
 
     private int homeOf(Document document) {
         return Routing.shardOf(target, Objects.requireNonNullElse(document.routing(), document.id()));
     }
 
-    /** Each shard's operations are by id. Those that are done with are taken out. */
+    /** Each shard's operations are by key. Those that are done with are taken out. */
     private CompletableFuture<Void> deliver(
-            Map<Integer, Map<String, Operation>> left,
+            Map<Integer, Map<MarkerKey, Operation>> left,
             long asOfSeqNo,
             Map<String, SluiceException> reasons,
             long pauseMillis) {
@@ -212,7 +225,7 @@ final class Copier {
     private static @Nullable String note(
             List<Operation> sent,
             List<Outcome> outcomes,
-            Map<String, Operation> left,
+            Map<MarkerKey, Operation> left,
             Map<String, SluiceException> reasons) {
         String failure = null;
         for (int i = 0; i < outcomes.size(); i++) {
@@ -224,7 +237,7 @@ final class Copier {
                 }
                 reasons.put(operation.id(), cause);
             }
-            left.remove(operation.id());
+            left.remove(operation.key());
         }
         return failure;
     }

@@ -25,15 +25,16 @@ final class RunOutcome {
         long cursor = run.throughSeqNo();
         int taken = 0;
         for (ChangeRun.Change change : run.changes()) {
-            SluiceException cause = reasons.get(change.id());
+            String id = change.key().id();
+            SluiceException cause = change.key().isDocument() ? reasons.get(id) : null;
             Document document = change.document();
             if (cause == null || document == null) {
-                refused.remove(change.id());
-            } else if (refused.size() < FeedState.mostRefusals(sourceShards) || refused.containsKey(change.id())) {
+                if (change.key().isDocument()) refused.remove(id);
+            } else if (refused.size() < FeedState.mostRefusals(sourceShards) || refused.containsKey(id)) {
                 refused.put(
-                        change.id(),
+                        id,
                         new FeedState.Refusal(
-                                change.id(),
+                                id,
                                 document.routing(),
                                 brief(cause.reason()),
                                 cause.type().equals(FeedState.Refusal.COLLISION)));

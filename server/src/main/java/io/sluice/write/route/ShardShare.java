@@ -145,9 +145,11 @@ final class ShardShare {
     private List<Operation> nextBatch() {
         List<Operation> batch = new ArrayList<>();
         long bytes = 0;
-        for (int i = answered; i < positions.size() && bytes < MAX_BATCH_BYTES; i++) {
+        for (int i = answered; i < positions.size(); i++) {
             Operation next = items.get(positions.get(i)).operation();
             bytes += next.costBytesAfter(batch.isEmpty() ? null : batch.getLast());
+            // A large document goes alone, so that no batch needs much more than half of the log.
+            if (bytes > MAX_BATCH_BYTES && !batch.isEmpty()) break;
             batch.add(next);
         }
         return batch;

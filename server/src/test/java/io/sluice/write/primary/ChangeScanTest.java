@@ -35,7 +35,7 @@ class ChangeScanTest {
                 try (ChangeScan scan = new ChangeScan(rig.storage.acquire(), cursor, List.of(), Long.MAX_VALUE, 7)) {
                     do {
                         ChangeRun run = scan.next(new ChangeRun.Size(3, Long.MAX_VALUE));
-                        run.changes().forEach(change -> read.add(change.id()));
+                        run.changes().forEach(change -> read.add(change.key().id()));
                         assertThat(run.left()).isEqualTo(expected.size() - read.size());
                         cursor = run.throughSeqNo();
                     } while (!scan.isOver());

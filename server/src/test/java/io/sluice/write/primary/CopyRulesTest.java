@@ -2,6 +2,7 @@ package io.sluice.write.primary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.catalog.IndexOrigin;
 import io.sluice.catalog.Rebuild;
 import io.sluice.write.FakeCatalog;
 import io.sluice.write.Operation;
@@ -26,7 +27,10 @@ final class CopyRulesTest {
     @Test
     void aDeleteThatWasSentToTheSourceFindsOnlyItsOwnShardsDocument(@TempDir Path folder) throws IOException {
         try (ShardRig rig = new ShardRig(folder, "{}", 64 << 20)) {
-            rig.catalog.replaceSettings("{\"lineage\":\"u0 2/1024\"}");
+            IndexOrigin origin = IndexOrigin.NONE.withSource("u0", false, List.of(new IndexOrigin.KeySpread(2, 1024)));
+            rig.catalog
+                    .update(catalog -> catalog.with(rig.catalog.index().with(origin)))
+                    .join();
             var ownShard = new WriteCondition(WriteCondition.Kind.OWN_SHARD, 0, 0);
             for (String key : List.of("a", "b", "c", "d", "e", "lamp")) {
                 rig.write(Operations.index("lamp", "{}"));

@@ -108,7 +108,7 @@ class DeleteMarkersTest {
                 more.forEach(mark -> read.put(mark.seqNo(), mark));
             assertThat(read.values())
                     .hasSize((int) (19_999 - start))
-                    .allMatch(mark -> (mark.shown() != null) == mark.id().startsWith("new"));
+                    .allMatch(mark -> (mark.shown() != null) == mark.key().id().startsWith("new"));
         }
         rig.catalog.update(catalog -> catalog.without(rebuild)).join();
         rig.pass(3 * HOUR);

@@ -5,6 +5,8 @@ import static io.sluice.write.Operations.index;
 import static io.sluice.write.Operations.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.binary.AtFeatureLevel;
+import io.sluice.binary.Formats;
 import io.sluice.shard.WriteCounts;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
@@ -19,6 +21,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OriginalsMetTest {
     /** Their markers fill several files. */
@@ -97,8 +101,26 @@ class OriginalsMetTest {
             assertThat(rig.primary.maxSeqNo()).isEqualTo(rig.lastOriginal + 3);
             assertThat(replacedIn(rig)).containsExactly(0L, 1L, 2L);
             assertThat(((PrimaryShard) rig.primary).markers().after(-1))
-                    .extracting(ChangeScan.Mark::id)
+                    .extracting(mark -> mark.key().id())
                     .containsExactly("1");
+        }
+    }
+
+    /** Before feature level 3, a note's record names it as that id. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    @AtFeatureLevel(2)
+    void aReplayTellsANoteFromTheDeleteOfAnIdThatSpellsItsName(int level) throws IOException {
+        Formats.learnOfLevel(level);
+        try (var rig = switchedSource()) {
+            rig.write(index("\uFFFF\3" + 0, "{}"), index("\uFFFF\3" + 1, "{}"));
+            rig.publish();
+            rig.write(index("0", "{}"), delete("\uFFFF\3" + 1, WriteCondition.NONE));
+            rig.failOver();
+
+            assertThat(rig.get("\uFFFF\3" + 0)).startsWith("v1 ");
+            assertThat(rig.get("\uFFFF\3" + 1)).isEqualTo("missing");
+            assertThat(replacedIn(rig)).containsExactly(0L);
         }
     }
 }

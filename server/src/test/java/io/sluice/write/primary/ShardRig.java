@@ -14,6 +14,7 @@ import io.sluice.runtime.HelperPool;
 import io.sluice.runtime.Scheduler;
 import io.sluice.shard.CommitPoint;
 import io.sluice.shard.FakeLink;
+import io.sluice.shard.IndexFile;
 import io.sluice.shard.Primary;
 import io.sluice.write.FakeCatalog;
 import io.sluice.write.LastCopies;
@@ -27,6 +28,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One shard on real Lucene, with a clock and a log that the test controls. Requests run on the calling thread. */
@@ -40,6 +42,10 @@ final class ShardRig implements AutoCloseable {
     PrimaryMemory memory;
 
     FakeLink link = new FakeLink();
+
+    /** How the next primary's link admits merges. */
+    Function<List<IndexFile>, CompletableFuture<Void>> onMerge = link.onMerge;
+
     PrimaryShard primary;
     long nowMillis;
     /** So much passes whenever the clock is read. */
@@ -80,6 +86,7 @@ final class ShardRig implements AutoCloseable {
 
     private void promote(List<List<byte[]>> slots, List<byte[]> afterGap) throws IOException {
         link = new FakeLink();
+        link.onMerge = onMerge;
         primary = PrimaryShard.open(
                 ++term,
                 storage,

@@ -1,0 +1,221 @@
+package io.sluice.index.folder;
+
+import io.sluice.load.DiskReserve;
+import io.sluice.shard.Crowding;
+import io.sluice.shard.IndexFile;
+import io.sluice.shard.ReplicaDisk;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says how much a node's shards may still grow: the free space, less the {@link DiskReserve} and less what the node's primaries have
+ * accepted and their copies may not have on disk yet. It is thread-safe, and only the methods that say so touch the disk.
+ */
+public final class DiskHeadroom {
+    /** Health warns once the node's data could grow by less than a fifth. */
+    private static final int WARN_AT_ONE_IN = 5;
+
+    /** A checkpoint that only deletes writes small files, which take whole blocks. */
+    private static final long LEAST_FREE_BYTES = 256 << 10;
+
+    /** From a checkpoint's publication until a healthy replica has fetched it, and its primary has heard of that. */
+    private static final long REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final Set<Share> shares = ConcurrentHashMap.newKeySet();
+    /** Of published writes, which the replicas' reports may not show yet. Each lasts until its {@link System#nanoTime}. */
+    private final Deque<Reservation> unreported = new ConcurrentLinkedDeque<>();
+
+    private final AtomicLong pendingBytes = new AtomicLong();
+    private final AtomicLong largestSegmentBytes = new AtomicLong();
+    private volatile long dataBytes;
+    private volatile DiskSpace space = new DiskSpace(0, 0);
+
+    private record Reservation(long until, long bytes) {}
+
+    /** What a write does to the disk, which decides how far into the reserve it may go. */
+    public enum Use {
+        /** It may take all that is free, since it is how room is made. */
+        DELETE,
+        WRITE,
+        /** A rebuild's copy stops a floor earlier than a client's write, so that it does not starve live traffic. */
+        COPY
+    }
+
+    public Share open(ShardFolder folder) {
+        Share share = new Share(folder);
+        shares.add(share);
+        return share;
+    }
+
+    /** Call it every few seconds. It touches the disk. */
+    public void measure() {
+        releaseReported();
+        addUpShares();
+        space = shares.stream().findAny().map(share -> share.folder.space()).orElse(new DiskSpace(0, 0));
+    }
+
+    private void addUpShares() {
+        dataBytes = shares.stream().mapToLong(share -> share.servedBytes).sum();
+        largestSegmentBytes.set(
+                shares.stream().mapToLong(share -> share.largestBytes).max().orElse(0));
+    }
+
+    private void releaseReported() {
+        for (Reservation first = unreported.peek();
+                first != null && first.until() - System.nanoTime() <= 0;
+                first = unreported.peek()) {
+            if (unreported.remove(first)) pendingBytes.addAndGet(-first.bytes());
+        }
+    }
+
+    /** What is free beyond the reserve. It is negative if the reserve is short, and huge if the size is unknown. */
+    private long spareBytes(DiskSpace of) {
+        return of.totalBytes() == 0 ? Long.MAX_VALUE / 2 : of.freeBytes() - reserveBytes(of);
+    }
+
+    private long reserveBytes(DiskSpace of) {
+        return DiskReserve.bytes(of.totalBytes(), largestSegmentBytes.get());
+    }
+
+    private Crowding pressureAt(long spareBytes) {
+        long floor = DiskReserve.floorBytes(space.totalBytes());
+        if (spareBytes < floor) return Crowding.FULL;
+        return spareBytes < Math.max(2 * floor, dataBytes / WARN_AT_ONE_IN) ? Crowding.CROWDED : Crowding.NONE;
+    }
+
+    /** What health should say of the disk, or null. */
+    public @Nullable String problem() {
+        DiskSpace now = space;
+        long spare = spareBytes(now);
+        if (pressureAt(spare) == Crowding.NONE) return null;
+        String figures = "%,d MB are free, and %,d MB are kept for deletes, merges and replays"
+                .formatted(now.freeBytes() / 1_000_000, reserveBytes(now) / 1_000_000);
+        return spare <= 0
+                ? "the disk is full, so its shards take only deletes: " + figures
+                : "the disk is nearly full, and its shards will take only deletes once it is: " + figures;
+    }
+
+    /** One open shard's part. */
+    public final class Share {
+        private final ShardFolder folder;
+        /** Each lasts until its sequence number is served, oldest first. */
+        private final Deque<Reservation> unpublished = new ArrayDeque<>();
+
+        private long servedSeqNo = -1;
+        private volatile long servedBytes;
+        private volatile long largestBytes;
+        private volatile @Nullable ReplicaDisk tightestReplica;
+
+        private Share(ShardFolder folder) {
+            this.folder = folder;
+        }
+
+        /** It touches the disk. */
+        public void onServed(List<IndexFile> files, long maxSeqNo) {
+            servedBytes = IndexFile.totalLength(files);
+            largestBytes = files.stream().mapToLong(IndexFile::length).max().orElse(0);
+            largestSegmentBytes.accumulateAndGet(largestBytes, Math::max);
+            space = folder.space();
+            releaseThrough(maxSeqNo);
+        }
+
+        /** Keeps room that it has reserved until the copies have the write with that sequence number. */
+        public synchronized void releaseOnceServed(long seqNo, long bytes) {
+            unpublished.add(new Reservation(seqNo, bytes));
+            releaseThrough(servedSeqNo);
+        }
+
+        private synchronized void releaseThrough(long seqNo) {
+            servedSeqNo = seqNo;
+            long bytes = 0;
+            while (!unpublished.isEmpty() && unpublished.getFirst().until() <= seqNo)
+                bytes += unpublished.removeFirst().bytes();
+            if (tightestReplica == null) release(bytes);
+            else if (bytes > 0) unreported.add(new Reservation(System.nanoTime() + REPORT_DELAY_NANOS, bytes));
+        }
+
+        /** For a primary that ends. What it has not published is replayed elsewhere, or reserves nothing. */
+        public synchronized void releaseAll() {
+            while (!unpublished.isEmpty()) release(unpublished.removeFirst().bytes());
+            tightestReplica = null;
+        }
+
+        /** Whether publishing this shard would give room back. */
+        public synchronized boolean holdsRoom() {
+            return !unpublished.isEmpty();
+        }
+
+        /** As {@link io.sluice.shard.ShardStorage#spareDiskBytes}. */
+        public @Nullable Long spareBytesToReport() {
+            DiskSpace now = space;
+            boolean unknown = now.totalBytes() == 0 || DiskReserve.isExhausted(now.freeBytes(), now.totalBytes());
+            return unknown ? null : spareBytes(now);
+        }
+
+        public void onTightestReplica(@Nullable ReplicaDisk replica) {
+            tightestReplica = replica;
+        }
+
+        /** The worse of this node's disk and the replicas'. */
+        public Crowding pressure() {
+            ReplicaDisk replica = tightestReplica;
+            return pressureAt(Math.min(spareBytes(space), replica == null ? Long.MAX_VALUE : replica.spareBytes()));
+        }
+
+        /**
+         * Sets room aside on every copy's disk, to be {@linkplain #release released} once they have the writes. It touches the disk.
+         *
+         * @return null if it has the room. Otherwise it has taken none
+         */
+        public @Nullable Shortage tryReserve(long bytes, Use use) {
+            DiskSpace now = folder.space();
+            space = now;
+            releaseReported();
+            long pending = pendingBytes.addAndGet(bytes);
+            Shortage shortage = shortageOf(pending, bytes, use, now);
+            if (shortage != null) release(bytes);
+            return shortage;
+        }
+
+        private @Nullable Shortage shortageOf(long pending, long bytes, Use use, DiskSpace now) {
+            if (now.totalBytes() == 0) return null;
+            long spare = use == Use.DELETE ? now.freeBytes() - LEAST_FREE_BYTES : spareBytes(now);
+            ReplicaDisk replica = use == Use.DELETE ? null : tightestReplica;
+            boolean onReplica = replica != null && replica.spareBytes() < spare;
+            if (replica != null && onReplica) spare = replica.spareBytes();
+            if (use == Use.COPY) spare -= DiskReserve.floorBytes(now.totalBytes());
+            if (pending <= spare) return null;
+            return new Shortage(replica != null && onReplica ? replica.node() : null, bytes <= spare);
+        }
+
+        /** For room that writes have taken already. */
+        public void forceReserve(long bytes) {
+            pendingBytes.addAndGet(bytes);
+        }
+
+        public void release(long bytes) {
+            pendingBytes.addAndGet(-bytes);
+        }
+
+        public void close() {
+            releaseAll();
+            shares.remove(this);
+            addUpShares();
+        }
+    }
+
+    /**
+     * Why writes do not fit.
+     *
+     * @param replicaNode the node whose disk is the fullest, or null if that is this one
+     * @param passing whether they may fit once earlier writes are published, since those are reckoned far larger than they turn out
+     */
+    public record Shortage(@Nullable String replicaNode, boolean passing) {}
+}
