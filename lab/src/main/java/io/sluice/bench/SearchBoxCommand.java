@@ -114,6 +114,12 @@ final class SearchBoxCommand implements Callable<Integer> {
             description = "Then send " + LOW_RATE + " searches a second for this long.")
     private Duration lowRate = Duration.ZERO;
 
+    @Option(
+            names = "--envelope",
+            defaultValue = "0s",
+            description = "At the end, send the searches to an empty index twice for this long, for the CPU of a request itself.")
+    private Duration envelope = Duration.ZERO;
+
     @Option(names = "--checks", description = "About how many answers, from all stretches, the model checks.")
     private int checks = 2_000;
 
@@ -145,7 +151,9 @@ final class SearchBoxCommand implements Callable<Integer> {
         if (!loadOnly) {
             Loop loop = Loop.open(vertx, Client.forQuickRequests(vertx, servers.nodes(), servers.access(), 16));
             if (slower != null) index.refreshEvery(Duration.ofMillis(Math.round(1_000 * slower)));
-            measure(venue(loop, catalog, making, sampler), writer, kept);
+            ShopPhase.Venue venue = venue(loop, catalog, making, sampler);
+            measure(venue, writer, kept);
+            if (envelope.isPositive()) measureEnvelope(venue, new ShopIndex(admin, name + "-empty"), making);
         }
         writer.finish();
         report.add("index", index.describe(making));
@@ -228,6 +236,17 @@ final class SearchBoxCommand implements Callable<Integer> {
         }
         double took = updating.get();
         report.add("updates", Json.object().put("sent", planned).put("per_second", Math.round(planned / took)));
+    }
+
+    private void measureEnvelope(ShopPhase.Venue venue, ShopIndex empty, Making making)
+            throws IOException, InterruptedException {
+        empty.createReady(ShopOptions.definition(1), 0, making.withWrites(-1, -1, 0));
+        // An empty index takes other branches, and the first stretch pays for compiling those.
+        for (String stretch : List.of("envelope_warm_up", "envelope")) {
+            ShopPhase phase = new ShopPhase(venue.at(empty.name()));
+            report.addPhase(stretch, phase.run(envelope, searches / slowness(), venue.shoppers()::next));
+        }
+        empty.delete();
     }
 
     private ObjectNode run(

@@ -44,7 +44,11 @@ final class ShopPhase {
             RandomGenerator keeping,
             double keptShare,
             ShareOfCatalog share,
-            int mostWaiting) {}
+            int mostWaiting) {
+        Venue at(String otherIndex) {
+            return new Venue(loop, otherIndex, goods, shoppers, sampler, arrivals, keeping, 0, share, mostWaiting);
+        }
+    }
 
     final List<SeenSearch> kept = new ArrayList<>();
     private final Venue venue;
