@@ -12,6 +12,11 @@ def ndjson(lines):
     return "".join(json.dumps(line) + "\n" for line in lines)
 
 
+def cpu_seconds(pid):
+    fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 class Engine:
     """A node on this machine, given as URL=PID."""
 
@@ -28,8 +33,7 @@ class Engine:
             return json.load(response)
 
     def cpu_seconds(self):
-        fields = Path(f"/proc/{self.pid}/stat").read_text().rsplit(")", 1)[1].split()
-        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+        return cpu_seconds(self.pid)
 
     def bulk(self, index, body):
         if self.call("POST", f"/{index}/_bulk?filter_path=errors", body)["errors"]:

@@ -117,7 +117,8 @@ final class SearchBoxCommand implements Callable<Integer> {
     @Option(
             names = "--envelope",
             defaultValue = "0s",
-            description = "At the end, send the searches to an empty index twice for this long, for the CPU of a request itself.")
+            description =
+                    "At the end, send the searches to an empty index twice for this long, for the CPU of a request itself.")
     private Duration envelope = Duration.ZERO;
 
     @Option(names = "--checks", description = "About how many answers, from all stretches, the model checks.")
