@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.s3.S3BlobStore;
+import io.sluice.blob.s3.TestSettings;
 import io.sluice.json.Json;
 import io.sluice.launch.Script;
 import io.sluice.launch.TestCluster;
@@ -19,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +33,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Rewinds, clones and scheduled snapshots, as an operator uses them. */
 final class HistoryIT {
@@ -187,25 +193,35 @@ final class HistoryIT {
         eventually(() -> assertThat(snapshotStates("_all")).isEmpty());
     }
 
-    @Test
-    void aTargetThatWasGivenUpDoesNotComeAfterItsDeletion() throws IOException {
-        CLUSTER.createIndex("wanted", "{}");
-        for (String verb : List.of("clone", "rebuild")) {
-            CLUSTER.storeFaults(
-                    json("{'clients': ['node-1'], 'methods': ['PUT'], 'keyPattern': '^catalog', 'hold': true}"));
-            try (Socket client = postToFirstNode("/wanted/_" + verb + "/unwanted")) {
-                eventually(() -> assertThat(tasks()).contains("[unwanted]"));
-                client.shutdownOutput();
-                assertThat(client.getInputStream().read())
-                        .as("the node hangs up too")
-                        .isEqualTo(-1);
-                CLUSTER.callOn("node-2", "DELETE", "/unwanted?ignore_unavailable=true", "")
-                        .ok();
-            } finally {
-                CLUSTER.storeFaults("{}");
-            }
-            eventually(() -> assertThat(tasks()).doesNotContain("[unwanted]"));
-            assertThat(CLUSTER.get("/unwanted").status()).as(verb).isEqualTo(404);
+    /** The first write of the catalog is the job's entry, and that of a definition comes just before its target's creation. */
+    @ParameterizedTest
+    @CsvSource({"clone, ^catalog", "rebuild, ^catalog", "clone, ^definitions/", "rebuild, ^definitions/"})
+    void aTargetThatWasGivenUpDoesNotComeAfterItsDeletion(String verb, String heldKeys) throws IOException {
+        if (CLUSTER.get("/wanted").status() == 404) CLUSTER.createIndex("wanted", "{}");
+        Set<String> earlier = keysUnder("jobs/");
+        holdWritesOfFirstNode(heldKeys);
+        try (Socket client = postToFirstNode("/wanted/_" + verb + "/unwanted")) {
+            eventually(() -> assertThat(keysUnder("jobs/orders/")).anyMatch(key -> !earlier.contains(key)));
+            eventually(() -> assertThat(CLUSTER.storeStats().path("held")).isNotEmpty());
+            client.shutdownOutput();
+            assertThat(client.getInputStream().read())
+                    .as("the node hangs up too")
+                    .isEqualTo(-1);
+            CLUSTER.callOn("node-2", "DELETE", "/unwanted?ignore_unavailable=true", "")
+                    .ok();
+        } finally {
+            CLUSTER.storeFaults("{}");
+        }
+        eventually(() -> assertThat(keysUnder("jobs/records/")).anyMatch(key -> !earlier.contains(key)));
+        eventually(() -> assertThat(tasks()).doesNotContain("[unwanted]"));
+        assertThat(CLUSTER.get("/unwanted").status()).isEqualTo(404);
+    }
+
+    private static Set<String> keysUnder(String prefix) {
+        try (var store = new S3BlobStore(TestSettings.unsecured(List.of(URI.create(CLUSTER.url("store"))), "test"))) {
+            return store.list(prefix, null).join().entries().stream()
+                    .map(BlobStore.Entry::key)
+                    .collect(Collectors.toSet());
         }
     }
 
@@ -228,7 +244,7 @@ final class HistoryIT {
         CLUSTER.createIndex("parent", "{}");
         call("PUT", "/parent/_doc/1?refresh=true", "{}").ok();
         CLUSTER.storeFaults(json("""
-                {'rules': [{'clients': ['node-1'], 'methods': ['PUT'], 'keyPattern': '^catalog', 'hold': true},
+                {'rules': [{'clients': ['node-1'], 'methods': ['PUT'], 'keyPattern': '^definitions/', 'hold': true},
                            {'clients': ['node-2'], 'methods': ['PUT'], 'keyPattern': '^jobs/', 'hold': true}]}"""));
         try (Socket _ = postToFirstNode("/parent/_clone/orphan")) {
             eventually(() -> assertThat(tasks()).contains("[orphan]"));
@@ -265,7 +281,7 @@ final class HistoryIT {
 
     /** Says whether the job was answered first. A node that has just stood still rightly answers only once its target exists. */
     private static boolean assertDeletionStops(String job, String deletion) {
-        holdWritesOfFirstNode("^catalog");
+        holdWritesOfFirstNode("^definitions/");
         var answer = CompletableFuture.supplyAsync(
                 () -> CLUSTER.callOn("node-1", "POST", "/model/_" + job, ""), Thread::startVirtualThread);
         boolean answered;
@@ -298,7 +314,7 @@ final class HistoryIT {
         call("PUT", "/wound/_doc/1?refresh=true", "{}").ok();
         CLUSTER.get("/wound/_history").ok();
         String body = json("{'to': '" + passingInstant() + "'}");
-        holdWritesOfFirstNode("^catalog");
+        holdWritesOfFirstNode("^definitions/");
         try (Socket client = postToFirstNode("/wound/_rewind/unwound?wait_for_completion=true", body)) {
             eventually(() -> assertThat(tasks()).contains("[unwound]"));
             client.shutdownOutput();

@@ -1,5 +1,6 @@
 package io.sluice.catalog;
 
+import io.sluice.catalog.legacy.JobNotes;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ public final class Catalog {
             StoredScripts scripts,
             StoredTemplates templates,
             List<Rebuild> rebuilds,
+            SortedMap<Long, JobEntry> jobs,
             CatalogExtensions extensions) {}
 
     public Catalog(String clusterUuid, long version, SortedMap<String, IndexMetadata> indices, List<ShardId> deleted) {
@@ -55,6 +57,7 @@ public final class Catalog {
                 StoredScripts.NONE,
                 StoredTemplates.NONE,
                 List.of(),
+                Collections.emptySortedMap(),
                 CatalogExtensions.NONE));
     }
 
@@ -110,6 +113,23 @@ public final class Catalog {
 
     public CatalogExtensions extensions() {
         return state.extensions;
+    }
+
+    /** By id. */
+    public List<JobEntry> jobs() {
+        return List.copyOf(state.jobs.values());
+    }
+
+    /** Its entry, or an empty one if it has none. */
+    public JobEntry job(long id) {
+        return Objects.requireNonNullElseGet(state.jobs.get(id), () -> JobEntry.of(id));
+    }
+
+    /** Of the jobs that have an entry, or a rebuild that release 0.4.0 began. */
+    public List<Long> jobIds() {
+        return Stream.concat(state.jobs.keySet().stream(), rebuilds().stream().map(Rebuild::job))
+                .distinct()
+                .toList();
     }
 
     public @Nullable Rebuild rebuild(long job) {
@@ -211,6 +231,7 @@ public final class Catalog {
                 scripts(),
                 templates(),
                 rebuilds(),
+                state.jobs,
                 extensions()));
     }
 
@@ -226,6 +247,7 @@ public final class Catalog {
                 next,
                 templates(),
                 rebuilds(),
+                state.jobs,
                 extensions()));
     }
 
@@ -241,6 +263,7 @@ public final class Catalog {
                 scripts(),
                 next,
                 rebuilds(),
+                state.jobs,
                 extensions()));
     }
 
@@ -256,6 +279,7 @@ public final class Catalog {
                 scripts(),
                 templates(),
                 rebuilds(),
+                state.jobs,
                 next));
     }
 
@@ -269,6 +293,42 @@ public final class Catalog {
         return withRebuilds(rebuilds().stream().filter(other -> other.job() != rebuild.job()));
     }
 
+    /** It takes the place of any entry of its job. */
+    public Catalog with(JobEntry job) {
+        return job.equals(state.jobs.get(job.id())) ? this : withJobs(Stream.concat(jobs().stream(), Stream.of(job)));
+    }
+
+    /** The catalog with nothing of those jobs, which have ended. A rebuild that one has left under way is cancelled. */
+    public Catalog withoutJobs(Set<Long> ids) {
+        Catalog next = this;
+        for (long id : ids) next = Rebuild.cancelled(next, id);
+        return next.withRebuilds(next.rebuilds().stream().filter(rebuild -> !ids.contains(rebuild.job())))
+                .withJobs(jobs().stream().filter(job -> !ids.contains(job.id())));
+    }
+
+    /** With the rebuilds and the jobs of a stored catalog or a message, of any format. */
+    Catalog withDecoded(List<Rebuild> rebuilds, List<JobEntry> jobs) {
+        return withRebuilds(JobNotes.rebuildsAmong(rebuilds))
+                .withJobs(Stream.concat(JobNotes.entriesAmong(rebuilds), jobs.stream()));
+    }
+
+    private Catalog withJobs(Stream<JobEntry> next) {
+        SortedMap<Long, JobEntry> byId = new TreeMap<>();
+        next.forEach(job -> byId.put(job.id(), job));
+        return new Catalog(new State(
+                clusterUuid(),
+                version(),
+                fence(),
+                indices(),
+                deleted(),
+                holds(),
+                scripts(),
+                templates(),
+                rebuilds(),
+                byId,
+                extensions()));
+    }
+
     Catalog withRebuilds(Stream<Rebuild> next) {
         return new Catalog(new State(
                 clusterUuid(),
@@ -280,6 +340,7 @@ public final class Catalog {
                 scripts(),
                 templates(),
                 next.toList(),
+                state.jobs,
                 extensions()));
     }
 
@@ -337,6 +398,7 @@ public final class Catalog {
                 scripts(),
                 templates(),
                 rebuilds(),
+                state.jobs,
                 extensions()));
     }
 
@@ -357,6 +419,7 @@ public final class Catalog {
                 scripts(),
                 templates(),
                 rebuilds(),
+                state.jobs,
                 extensions()));
     }
 
@@ -371,6 +434,7 @@ public final class Catalog {
                 scripts(),
                 templates(),
                 rebuilds(),
+                state.jobs,
                 extensions()));
     }
 
@@ -385,6 +449,7 @@ public final class Catalog {
                 scripts(),
                 templates(),
                 rebuilds(),
+                state.jobs,
                 extensions()));
     }
 

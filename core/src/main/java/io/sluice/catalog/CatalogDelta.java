@@ -2,6 +2,7 @@ package io.sluice.catalog;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Formats;
+import io.sluice.catalog.legacy.JobNotes;
 import io.sluice.id.ShardId;
 import io.sluice.schema.Records;
 import io.sluice.schema.Tag;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param indices those that differ
  * @param removed the names that the catalog no longer has
- * @param holds null if they are as they were, and likewise the parts after them
+ * @param holds null if they are as they were, and likewise the parts after them, except the jobs
  */
 record CatalogDelta(
         long baseVersion,
@@ -32,7 +33,8 @@ record CatalogDelta(
         @Nullable RetentionHolds holds,
         @Nullable StoredScripts scripts,
         @Nullable StoredTemplates templates,
-        @Tag(value = 1, critical = true) @Nullable CatalogExtensions extensions) {
+        @Tag(value = 1, critical = true) @Nullable CatalogExtensions extensions,
+        @Tag(2) List<JobEntry> jobs) {
     static CatalogDelta between(Catalog base, Catalog next) {
         List<IndexMetadata> differing = new ArrayList<>();
         for (IndexMetadata index : next.indices().values()) {
@@ -48,14 +50,15 @@ record CatalogDelta(
                 next.fence(),
                 differing,
                 next.deleted(),
-                next.rebuilds(),
+                JobNotes.amongRebuilds(next),
                 base.indices().keySet().stream()
                         .filter(name -> !next.indices().containsKey(name))
                         .toList(),
                 base.holds().equals(next.holds()) ? null : next.holds(),
                 base.scripts().equals(next.scripts()) ? null : next.scripts(),
                 base.templates().equals(next.templates()) ? null : next.templates(),
-                base.extensions().equals(next.extensions()) ? null : next.extensions());
+                base.extensions().equals(next.extensions()) ? null : next.extensions(),
+                next.jobs());
     }
 
     /** The base must have {@link #baseVersion}. */
@@ -72,7 +75,7 @@ record CatalogDelta(
                             : index);
         }
         return Catalog.of(clusterUuid, version, fence, List.copyOf(all.values()), deleted)
-                .withRebuilds(rebuilds.stream())
+                .withDecoded(rebuilds, jobs)
                 .with(holds == null ? base.holds() : holds)
                 .with(scripts == null ? base.scripts() : scripts)
                 .with(templates == null ? base.templates() : templates)

@@ -3,6 +3,7 @@ package io.sluice.catalog;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Formats;
 import io.sluice.catalog.legacy.FirstFormat;
+import io.sluice.catalog.legacy.JobNotes;
 import io.sluice.format.Envelope;
 import io.sluice.id.ShardId;
 import io.sluice.schema.Appended;
@@ -60,7 +61,8 @@ public record CatalogObject(int format, Catalog catalog, List<Long> recentChange
             @Tag(2) @Appended StoredScripts scripts,
             @Tag(3) @Appended StoredTemplates templates,
             @Tag(4) @Appended List<Rebuild> rebuilds,
-            @Tag(value = 5, critical = true) CatalogExtensions extensions) {}
+            @Tag(value = 5, critical = true) CatalogExtensions extensions,
+            @Tag(6) List<JobEntry> jobs) {}
 
     public byte[] encode() {
         return Envelope.CATALOG.encode(new Body(
@@ -75,8 +77,9 @@ public record CatalogObject(int format, Catalog catalog, List<Long> recentChange
                 catalog.holds(),
                 catalog.scripts(),
                 catalog.templates(),
-                catalog.rebuilds(),
-                catalog.extensions()));
+                JobNotes.amongRebuilds(catalog),
+                catalog.extensions(),
+                catalog.jobs()));
     }
 
     public static CatalogObject decode(byte[] bytes) {
@@ -88,8 +91,7 @@ public record CatalogObject(int format, Catalog catalog, List<Long> recentChange
                 .with(body.holds)
                 .with(body.scripts)
                 .with(body.templates)
-                .withRebuilds(body.rebuilds.stream())
                 .with(body.extensions);
-        return new CatalogObject(in.format(), catalog, body.recentChanges);
+        return new CatalogObject(in.format(), catalog.withDecoded(body.rebuilds, body.jobs), body.recentChanges);
     }
 }

@@ -1,6 +1,7 @@
 package io.sluice.catalog;
 
 import io.sluice.id.ShardId;
+import io.sluice.schema.Tag;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -20,8 +21,14 @@ public record RetentionHolds(List<SnapshotEntry> snapshots, List<Job> jobs, List
      *
      * @param id a snapshot's is its uuid
      * @param prepared the shards that a restore is setting up, which must be retired if it fails
+     * @param scope the uuids of the indices whose objects it may come to pin. A snapshot's entry names those instead. Any other job with
+     *     none, as at feature level 2, may pin any
      */
-    public record Job(String id, String node, List<ShardId> prepared) {}
+    public record Job(
+            String id,
+            String node,
+            List<ShardId> prepared,
+            @Tag(1) List<String> scope) {}
 
     /** A restored index, and the indices among whose objects it started. All are given by uuid. */
     public record Loan(String borrower, List<String> lenders) {}

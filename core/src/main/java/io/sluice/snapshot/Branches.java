@@ -109,8 +109,8 @@ public final class Branches {
     private CatalogService.Change branch(
             IndexMetadata source, Offshoot target, Function<RetentionHolds.Job, Past> find) {
         long now = fibers.wallMillis();
-        RetentionHolds.Job job = JobScopes.limit(
-                jobs.newJob(source.copy(target.name(), target.uuid(), now).shardIds()),
+        RetentionHolds.Job job = jobs.newJob(
+                source.copy(target.name(), target.uuid(), now).shardIds(),
                 JobScopes.andLenders(source.uuid(), catalogs.current().holds()));
         UnaryOperator<Catalog> start = catalog -> {
             if (catalog.byUuid(source.uuid()) == null) throw SluiceException.indexNotFound(source.name());

@@ -9,22 +9,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The indices whose objects a job may come to pin, and so the only ones whose cleanup it holds up. A snapshot's entry names its indices,
- * which cannot be deleted meanwhile. Any other job lists their uuids in its id, which every release stores as it is.
+ * which cannot be deleted meanwhile. Any other job has their uuids as its {@link RetentionHolds.Job#scope}.
  */
 final class JobScopes {
-    private static final String SEPARATOR = "/";
-
     private JobScopes() {}
-
-    static RetentionHolds.Job limit(RetentionHolds.Job job, Stream<String> indexUuids) {
-        String id = Stream.concat(Stream.of(job.id()), indexUuids.distinct()).collect(Collectors.joining(SEPARATOR));
-        return new RetentionHolds.Job(id, job.node(), job.prepared());
-    }
 
     static Stream<String> andLenders(String indexUuid, RetentionHolds holds) {
         return Stream.concat(
@@ -43,10 +35,8 @@ final class JobScopes {
         RetentionHolds holds = catalog.holds();
         Set<String> held = new HashSet<>();
         for (RetentionHolds.Job job : holds.jobs()) {
-            List<String> parts = List.of(job.id().split(SEPARATOR, -1));
-            // An earlier release began it, and did not say.
-            if (parts.size() == 1 && !holds.lists(job.id())) return List.of();
-            held.addAll(parts.subList(1, parts.size()));
+            if (job.scope().isEmpty() && !holds.lists(job.id())) return List.of();
+            held.addAll(job.scope());
         }
         for (SnapshotEntry entry : holds.snapshots()) {
             if (!holds.runs(entry.uuid())) continue;

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,8 +49,9 @@ final class SnapshotJobs {
         transport.register(RUNNING, (_, _) -> fibers.supply(() -> OneField.of(running.keySet())));
     }
 
-    RetentionHolds.Job newJob(List<ShardId> prepared) {
-        return new RetentionHolds.Job(Uuids.next(fibers.random()), node, prepared);
+    RetentionHolds.Job newJob(List<ShardId> prepared, Stream<String> scope) {
+        return new RetentionHolds.Job(
+                Uuids.next(fibers.random()), node, prepared, scope.distinct().toList());
     }
 
     /**

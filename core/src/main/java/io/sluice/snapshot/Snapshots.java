@@ -33,6 +33,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Takes, restores and cleans up after snapshots. Any thread may call it, and no call blocks, unless it says otherwise. */
 public final class Snapshots {
@@ -93,7 +94,7 @@ public final class Snapshots {
             boolean withGlobalState,
             ChangeTerms terms,
             CompletableFuture<Void> listed) {
-        RetentionHolds.Job job = jobs.newJob(List.of());
+        RetentionHolds.Job job = jobs.newJob(List.of(), Stream.empty());
         long now = fibers.wallMillis();
         List<IndexMetadata> indices = new CopyOnWriteArrayList<>();
         UnaryOperator<Catalog> start = catalog -> {
@@ -199,10 +200,10 @@ public final class Snapshots {
             return add.apply(catalog);
         };
         return offFiber(() -> {
-            RetentionHolds.Job job = JobScopes.limit(
-                    jobs.newJob(indices.stream()
+            RetentionHolds.Job job = jobs.newJob(
+                    indices.stream()
                             .flatMap(restored -> restored.index().shardIds().stream())
-                            .toList()),
+                            .toList(),
                     indices.stream()
                             .flatMap(restored -> restored.source().shards().stream())
                             .flatMap(shard -> shard.keys().stream())

@@ -1,7 +1,7 @@
 package io.sluice.job;
 
 import io.sluice.catalog.Catalog;
-import io.sluice.catalog.CreatedIndices;
+import io.sluice.catalog.JobEntry;
 import io.sluice.source.Wildcards;
 import java.util.List;
 
@@ -24,7 +24,7 @@ public record DeletedNames(List<String> parts, boolean expandOpen) {
         return reached;
     }
 
-    /** What to {@linkplain CreatedIndices#forestall forestall} for a job that may create any index. Patterns stay with their exclusions. */
+    /** What to {@linkplain JobEntry#withDenied deny} a job that may create any index. Patterns stay with their exclusions. */
     public List<String> asNotes() {
         return expandOpen && parts.stream().anyMatch(Wildcards::isPattern)
                 ? List.of(String.join(",", parts))
@@ -35,8 +35,9 @@ public record DeletedNames(List<String> parts, boolean expandOpen) {
 
     /** Whether the job's index of that name has been deleted, before or after the job came to create it. */
     public static boolean include(Catalog catalog, long job, String index) {
-        if (CreatedIndices.uuidOf(catalog, job, index) != null) return CreatedIndices.isDeleted(catalog, job, index);
-        return CreatedIndices.notedNames(catalog, job).stream()
+        JobEntry entry = catalog.job(job);
+        if (entry.hasSettled(index)) return entry.hasLost(index, catalog);
+        return entry.denied().stream()
                 .filter(Wildcards::isPattern)
                 .anyMatch(note -> new DeletedNames(List.of(note.split(",", -1)), true).wouldReach(index));
     }

@@ -3,7 +3,6 @@ package io.sluice.job;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.ChangeTerms;
-import io.sluice.catalog.CreatedIndices;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
@@ -42,11 +41,11 @@ public final class JobFence {
             Catalog noted = after;
             for (IndexMetadata index : after.indices().values()) {
                 if (before.byUuid(index.uuid()) != null) continue;
-                if (CreatedIndices.uuidOf(before, run.id(), index.name()) != null
+                if (before.job(run.id()).hasSettled(index.name())
                         || DeletedNames.include(before, run.id(), index.name()))
                     throw SluiceException.indexNotFound(index.name());
                 triedNames.add(index.name());
-                noted = CreatedIndices.note(noted, run.id(), index);
+                noted = noted.with(noted.job(run.id()).withCreated(index));
             }
             return noted;
         };
@@ -56,7 +55,7 @@ public final class JobFence {
     public Catalog settle() {
         Catalog known = catalogs.current();
         if (followsAnother
-                || triedNames.stream().anyMatch(name -> CreatedIndices.uuidOf(known, run.id(), name) == null))
+                || triedNames.stream().anyMatch(name -> !known.job(run.id()).hasSettled(name)))
             Failures.await(catalogs.update(UnaryOperator.identity(), ChangeTerms.asked(Deadline.NONE)));
         followsAnother = false;
         triedNames.clear();

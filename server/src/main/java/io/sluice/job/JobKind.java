@@ -22,8 +22,8 @@ public interface JobKind {
         return Duration.ZERO;
     }
 
-    /** Whether a job that has saved that state needs the index, by its uuid, to go over to the one that a rebuild has put in its place. */
-    default boolean needs(byte[] order, byte[] state, String indexUuid) {
+    /** Whether a job that has saved that checkpoint needs the index, by its uuid, to go over to the one that a rebuild has put in its place. */
+    default boolean needs(byte[] order, byte[] checkpoint, String indexUuid) {
         return false;
     }
 }

@@ -1,10 +1,13 @@
 package io.sluice.job;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.binary.Decoder;
+import io.sluice.error.SluiceException;
 import io.sluice.format.Envelope;
 import io.sluice.json.Json;
 import io.sluice.load.Caller;
+import io.sluice.schema.Appended;
+import io.sluice.schema.Fixed64;
+import io.sluice.schema.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +24,7 @@ public record JobRecord(
         Wishes wishes,
         Progress progress,
         @Nullable Ending ending,
-        boolean unawaited) {
+        @Tag(1) @Appended boolean unawaited) {
     /**
      * What never changes.
      *
@@ -47,7 +50,7 @@ public record JobRecord(
     }
 
     /** The token is drawn anew for each run. */
-    public record Runner(String node, long token) {}
+    public record Runner(String node, @Fixed64 long token) {}
 
     /**
      * What any node may change.
@@ -61,13 +64,31 @@ public record JobRecord(
     /**
      * How far it has got.
      *
-     * @param state what the next runner goes on from. It is empty at first
+     * @param checkpoint what the next runner goes on from, in its kind's own encoding. It is empty at first
      * @param status what users are shown
      * @param pausedUntilMillis when its throttle lets it go on
+     * @param state feature level 2 does not store it, so there a new runner is checked only against its own reports
      */
-    public record Progress(byte[] state, ObjectNode status, long pausedUntilMillis) {}
+    public record Progress(
+            byte[] checkpoint,
+            ObjectNode status,
+            long pausedUntilMillis,
+            @Tag(1) JobState state) {
+        static Progress none(ObjectNode status) {
+            return new Progress(new byte[0], status, 0, JobState.PREPARING);
+        }
+    }
 
     public record Ending(long atMillis, ObjectNode result) {
+        /** Throws the result's error, for a client that has waited for it. */
+        public static ObjectNode requireSuccess(ObjectNode result) {
+            if (!result.has("error")) return result;
+            throw new SluiceException(
+                    result.path("status").asInt(500),
+                    result.at("/error/type").asText(),
+                    result.at("/error/reason").asText());
+        }
+
         /** Of a job that no runner can bring to its end. */
         static Ending givenUp(String cause) {
             ObjectNode result = Json.object().put("status", 500);
@@ -91,7 +112,7 @@ public record JobRecord(
                 new Label(id, "", "", "", Caller.NONE),
                 new Runner("", 0),
                 new Wishes(Wishes.UNLIMITED, false),
-                new Progress(new byte[0], Json.object(), 0),
+                Progress.none(Json.object()),
                 ending,
                 false);
     }
@@ -99,6 +120,10 @@ public record JobRecord(
     /** Whether it stands in for a record that was damaged or lost. */
     public boolean reportsLoss() {
         return label.action().isEmpty() && ending != null && ending.result().has("error");
+    }
+
+    public JobState state() {
+        return ending != null ? JobState.ENDED : progress.state();
     }
 
     JobRecord with(Runner next) {
@@ -118,26 +143,10 @@ public record JobRecord(
     }
 
     static JobRecord decode(byte[] bytes) {
-        Decoder in = Envelope.JOB.unwrap(bytes);
-        return new JobRecord(
-                in.number(),
-                new Label(in.number(), in.string(), in.string(), in.string(), Caller.readFrom(in)),
-                new Runner(in.string(), in.fixedLong()),
-                new Wishes(Double.longBitsToDouble(in.fixedLong()), in.flag()),
-                new Progress(in.bytes(), (ObjectNode) Json.parse(in.bytes()), in.number()),
-                in.optional(_ -> new Ending(in.number(), (ObjectNode) Json.parse(in.bytes()))),
-                in.remaining() > 0 && in.flag());
+        return Envelope.JOB.decode(bytes, JobRecord.class);
     }
 
     byte[] encode() {
-        return Envelope.JOB.wrap(out -> {
-            out.number(revision).number(label.id()).string(label.action());
-            label.caller().writeTo(out.string(label.description()).string(label.origin()));
-            out.string(runner.node()).fixedLong(runner.token());
-            out.fixedLong(Double.doubleToLongBits(wishes.rate())).flag(wishes.cancelled());
-            out.bytes(progress.state()).bytes(Json.toBytes(progress.status())).number(progress.pausedUntilMillis());
-            out.optional(ending, (end, _) -> out.number(end.atMillis()).bytes(Json.toBytes(end.result())));
-            if (unawaited) out.flag(true);
-        });
+        return Envelope.JOB.encode(this);
     }
 }

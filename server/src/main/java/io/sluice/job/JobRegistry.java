@@ -4,12 +4,12 @@ import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.ChangeTerms;
-import io.sluice.catalog.CreatedIndices;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.runtime.Deadline;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -34,7 +34,7 @@ final class JobRegistry {
 
     /** As this node last heard. */
     List<Long> known() {
-        return CreatedIndices.jobsIn(catalogs.current());
+        return catalogs.current().jobIds();
     }
 
     /** Every job that began before this call and has not ended, and some that have. */
@@ -65,17 +65,13 @@ final class JobRegistry {
 
     CompletableFuture<?> startAdding(long id, JobStore patient) {
         Deadline whileWanted = () -> patient.wanted().getAsBoolean() ? Deadline.NONE.leftMillis() : 0;
-        return catalogs.update(catalog -> CreatedIndices.register(catalog, id), ChangeTerms.onTheWay(whileWanted));
+        return catalogs.update(catalog -> catalog.with(catalog.job(id)), ChangeTerms.onTheWay(whileWanted));
     }
 
     /** For jobs whose records have an ending. One write of the catalog takes them all. */
     void remove(Collection<Long> ids) {
         if (ids.isEmpty()) return;
-        Failures.await(catalogs.update(catalog -> {
-            Catalog next = catalog;
-            for (long id : ids) next = CreatedIndices.forget(next, id);
-            return next;
-        }));
+        Failures.await(catalogs.update(catalog -> catalog.withoutJobs(Set.copyOf(ids))));
     }
 
     /** Throws {@link CancellationException} if the request fails, or is no longer wanted. */

@@ -1,5 +1,6 @@
 package io.sluice.job;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.CatalogService;
 import io.sluice.error.SluiceException;
@@ -78,12 +79,18 @@ public final class JobRun {
     }
 
     /** The last that this runner or one before it has reported. */
-    public byte[] state() {
-        return progress.state();
+    public byte[] checkpoint() {
+        return progress.checkpoint();
+    }
+
+    /** Reports what users are shown, with the checkpoint and the state as they are. */
+    public void reportStatus(ObjectNode status) {
+        report(new JobRecord.Progress(progress.checkpoint(), status, 0, progress.state()));
     }
 
     /** It reaches the bucket within about a second. */
     public void report(JobRecord.Progress next) {
+        progress.state().requireStepTo(next.state());
         progress = next;
         unsaved = true;
     }

@@ -3,6 +3,7 @@ package io.sluice.job;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.UnknownFieldException;
 import io.sluice.blob.Bucket;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterView;
@@ -150,8 +151,11 @@ final class JobRunners {
             return new JobRecord.Ending(System.currentTimeMillis(), result);
         } catch (RuntimeException | Error e) {
             Throwable cause = Failures.unwrap(e);
-            boolean mayPass = closed || cause instanceof CancellationException || cause instanceof SluiceException;
-            if (mayPass || !failedRuns.isLast(run.id(), run.state())) throw e;
+            boolean mayPass = closed
+                    || cause instanceof CancellationException
+                    || cause instanceof SluiceException
+                    || cause instanceof UnknownFieldException;
+            if (mayPass || !failedRuns.isLast(run.id(), run.checkpoint())) throw e;
             LOG.error("job {} keeps failing, and is given up", run.id(), e);
             try {
                 kinds.getOrDefault(label.action(), kind).abandon(run);

@@ -104,7 +104,7 @@ public final class JobService implements AutoCloseable {
                     label,
                     runners.newRunner(),
                     new JobRecord.Wishes(rate, false),
-                    new JobRecord.Progress(new byte[0], status, 0),
+                    JobRecord.Progress.none(status),
                     null,
                     false);
             Moment before = Moment.now(Clock.SYSTEM);
@@ -240,7 +240,7 @@ public final class JobService implements AutoCloseable {
                 if (kind != null
                         && order(job.label().id())
                                 .filter(order ->
-                                        kind.needs(order, job.progress().state(), indexUuid))
+                                        kind.needs(order, job.progress().checkpoint(), indexUuid))
                                 .isPresent()) return Optional.of(job.label().taskId());
             } catch (CorruptDataException e) {
                 LOG.warn("job {} cannot be read: {}", job.label().id(), e.getMessage());

@@ -1,6 +1,7 @@
 package io.sluice.job;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.UnknownFieldException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Priority;
@@ -80,11 +81,12 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
 
     /** Gives the record that the bucket then has under its id. */
     Stored<JobRecord> createRecord(JobRecord job) {
-        return write(job, BlobStore.Condition.ABSENT);
+        return write(JobState.ORDERED, job, BlobStore.Condition.ABSENT);
     }
 
     /** Gives what the bucket then has, which is that very record if the write has won. */
-    private Stored<JobRecord> write(JobRecord job, BlobStore.Condition condition) {
+    private Stored<JobRecord> write(JobState replaced, JobRecord job, BlobStore.Condition condition) {
+        replaced.requireStepTo(job.state());
         String key = RECORDS + job.label().id();
         byte[] bytes = job.encode();
         return switch (ask(requests -> requests.write(key, bytes, condition))) {
@@ -99,7 +101,7 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
         Stored<JobRecord> latest = known;
         while (latest.value().ending() == null && test.test(latest.value())) {
             JobRecord next = change.apply(latest.value());
-            latest = write(next, latest.unchanged());
+            latest = write(latest.value().state(), next, latest.unchanged());
             if (latest.value() == next) break;
         }
         return latest;
@@ -144,8 +146,11 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
         }
         try {
             update(Stored.of(blob, JobRecord::decode), _ -> true, job -> job.with(job.progress(), ending));
+        } catch (UnknownFieldException e) {
+            throw e;
         } catch (CorruptDataException _) {
-            write(JobRecord.standIn(id, ending), new BlobStore.Condition.Matches(blob.etag()));
+            // A record that cannot be read counts as none.
+            write(JobState.ORDERED, JobRecord.standIn(id, ending), new BlobStore.Condition.Matches(blob.etag()));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.sluice.job;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.UnknownFieldException;
 import io.sluice.cluster.ClusterView;
 import io.sluice.format.Stored;
 import io.sluice.runtime.Clock;
@@ -117,7 +118,7 @@ final class JobSupervisor {
             damagedReads.forget(id);
             return hasEnded && clear(patient, found.value().label());
         } catch (CorruptDataException e) {
-            if (!damagedReads.isLast(id, new byte[0])) throw e;
+            if (e instanceof UnknownFieldException || !damagedReads.isLast(id, new byte[0])) throw e;
             LOG.error("job {} is given up: {}", id, e.getMessage());
             onDamaged.accept(id);
             patient.end(id, JobRecord.Ending.givenUp(String.valueOf(e.getMessage())));

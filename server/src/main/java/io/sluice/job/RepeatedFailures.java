@@ -10,7 +10,7 @@ final class RepeatedFailures {
     /** One read may be garbled on its way, and one run may meet a race. */
     static final int MOST = 3;
 
-    private record Streak(int stateHash, int length) {}
+    private record Streak(int checkpointHash, int length) {}
 
     private final Cache<Long, Streak> streaks =
             Caffeine.newBuilder().expireAfterWrite(Duration.ofHours(1)).build();
@@ -18,15 +18,15 @@ final class RepeatedFailures {
     /**
      * Counts a failure, and says whether the job must end with it.
      *
-     * @param state how far the job had got
+     * @param checkpoint how far the job had got
      */
-    boolean isLast(long job, byte[] state) {
+    boolean isLast(long job, byte[] checkpoint) {
         Streak streak = streaks.asMap()
                 .merge(
                         job,
-                        new Streak(Arrays.hashCode(state), 1),
-                        (old, next) -> old.stateHash() == next.stateHash()
-                                ? new Streak(old.stateHash(), old.length() + 1)
+                        new Streak(Arrays.hashCode(checkpoint), 1),
+                        (old, next) -> old.checkpointHash() == next.checkpointHash()
+                                ? new Streak(old.checkpointHash(), old.length() + 1)
                                 : next);
         return streak != null && streak.length() >= MOST;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.UnknownFieldException;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
@@ -11,8 +12,8 @@ import io.sluice.blob.StoreRequest;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.ChangeTerms;
-import io.sluice.catalog.CreatedIndices;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.JobEntry;
 import io.sluice.catalog.Rebuild;
 import io.sluice.cluster.FakeView;
 import io.sluice.error.SluiceException;
@@ -32,6 +33,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -98,6 +100,24 @@ class JobServiceTest {
         assertThat(store.keys()).noneMatch(key -> key.startsWith("jobs/records/"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"WORKING, PREPARING", "CLOSING, WORKING", "CLOSING, PREPARING", "PREPARING, ORDERED"})
+    void noRunnerTakesAJobBack(JobState reached, JobState earlier) {
+        CompletableFuture<Long> saved = new CompletableFuture<>();
+        start(first, (_, run) -> {
+            run.save(new JobRecord.Progress(new byte[0], Json.object(), 0, reached));
+            saved.complete(run.id());
+            throw new CancellationException();
+        });
+        long id = saved.join();
+        second.register("count", (_, run) -> {
+            run.save(new JobRecord.Progress(new byte[0], Json.object(), 0, earlier));
+            return Json.object();
+        });
+        assertThat(resultOf(id).at("/error/reason").asText()).contains("cannot go from " + reached + " to " + earlier);
+        assertThat(second.find(id).orElseThrow().progress().state()).isEqualTo(reached);
+    }
+
     @Test
     void aJobIsNotCancelledOnceThatRequestsTimeHasRunOut() {
         CompletableFuture<ObjectNode> paused = new CompletableFuture<>();
@@ -118,19 +138,20 @@ class JobServiceTest {
         CompletableFuture<ObjectNode> paused = new CompletableFuture<>();
         JobService.Started job = start(first, (_, run) -> {
             run.putPart("part", new byte[] {6});
-            run.save(new JobRecord.Progress(new byte[] {7}, Json.object(), 0));
+            run.save(new JobRecord.Progress(new byte[] {7}, Json.object(), 0, JobState.WORKING));
             saved.complete(run);
             return paused.join();
         });
         JobRun replaced = saved.join();
         second.register(
                 "count",
-                (order, run) -> Json.object().put("saw", "" + order[0] + run.part("part")[0] + run.state()[0]));
+                (order, run) -> Json.object().put("saw", "" + order[0] + run.part("part")[0] + run.checkpoint()[0]));
         second.supervisor().sweepParts();
         second.supervisor().sweepResults(clockThatShows(Long.MAX_VALUE / 2, Long.MAX_VALUE / 2));
         second.supervisor().resumeOrphans();
 
-        assertThatThrownBy(() -> replaced.save(new JobRecord.Progress(new byte[] {8}, Json.object(), 0)))
+        assertThatThrownBy(
+                        () -> replaced.save(new JobRecord.Progress(new byte[] {8}, Json.object(), 0, JobState.WORKING)))
                 .isInstanceOf(CancellationException.class);
         paused.complete(Json.object().put("saw", "too late"));
         assertThat(job.ending().get().result().path("saw").asText()).isEqualTo("567");
@@ -249,9 +270,9 @@ class JobServiceTest {
 
         assertThat(resultOf(id).path("failure").asText()).contains("no such index [made]");
         second.supervisor().resumeOrphans();
-        for (int round = 0; round < 3_000 && !catalog.current().rebuilds().isEmpty(); round++, JobRun.sleep(10))
+        for (int round = 0; round < 3_000 && !catalog.current().jobIds().isEmpty(); round++, JobRun.sleep(10))
             second.supervisor().resumeOrphans();
-        assertThat(catalog.current().rebuilds()).isEmpty();
+        assertThat(catalog.current().jobIds()).isEmpty();
         assertThat(catalog.current().indices()).containsOnlyKeys("items");
     }
 
@@ -285,7 +306,7 @@ class JobServiceTest {
         resultOf(id);
         second.supervisor().resumeOrphans();
         second.supervisor().resumeOrphans();
-        assertThat(catalog.current().rebuilds()).isEmpty();
+        assertThat(catalog.current().jobIds()).isEmpty();
         assertThat(catalog.current().indices()).containsOnlyKeys("items");
     }
 
@@ -308,6 +329,18 @@ class JobServiceTest {
         second.supervisor().resumeOrphans();
         second.supervisor().sweepParts();
         assertThat(store.keys()).containsExactly("jobs/records/" + id);
+    }
+
+    @Test
+    void aJobThatANewerReleaseHasWrittenIsNotGivenUp() {
+        long id = orphan();
+        AtomicInteger runs = new AtomicInteger();
+        second.register("count", (_, _) -> {
+            if (runs.incrementAndGet() <= 2 * RepeatedFailures.MOST)
+                throw new UnknownFieldException("an order has a field");
+            return Json.object();
+        });
+        assertThat(resultOf(id).has("error")).isFalse();
     }
 
     @Test
@@ -346,7 +379,7 @@ class JobServiceTest {
             int number = runs.incrementAndGet();
             if (number <= 5) throw new CancellationException();
             if (number <= 10) throw SluiceException.rejected("busy");
-            run.save(new JobRecord.Progress(new byte[] {(byte) number}, Json.object(), 0));
+            run.save(new JobRecord.Progress(new byte[] {(byte) number}, Json.object(), 0, JobState.WORKING));
             if (number <= 15) throw new IllegalStateException();
             return Json.object().put("runs", number);
         });
@@ -380,13 +413,13 @@ class JobServiceTest {
             }
 
             @Override
-            public boolean needs(byte[] order, byte[] state, String indexUuid) {
+            public boolean needs(byte[] order, byte[] checkpoint, String indexUuid) {
                 return true;
             }
         });
         assertThat(second.taskThatNeeds("u1")).contains("first:" + id);
         assertThat(resultOf(id).has("resumed")).isTrue();
-        superviseUntil(() -> CreatedIndices.jobsIn(catalog.current()).isEmpty());
+        superviseUntil(() -> catalog.current().jobIds().isEmpty());
         assertThat(store.keys()).doesNotContain("jobs/orders/" + id);
     }
 
@@ -431,11 +464,11 @@ class JobServiceTest {
     @Test
     void aJobOfTheLastReleaseIsFoundByAListingAndGetsItsEntryWhenItIsResumed() {
         long id = orphan();
-        catalog.update(old -> CreatedIndices.forget(old, id)).join();
+        catalog.update(old -> old.withoutJobs(Set.of(id))).join();
         CompletableFuture<ObjectNode> paused = new CompletableFuture<>();
         second.register("count", (_, _) -> paused.join());
         second.supervisor().resumeOrphans();
-        assertThat(CreatedIndices.jobsIn(catalog.current())).containsExactly(id);
+        assertThat(catalog.current().jobIds()).containsExactly(id);
         paused.complete(Json.object());
     }
 
@@ -467,8 +500,7 @@ class JobServiceTest {
                 new JobRequest(
                         Caller.NONE,
                         Deadline.NONE,
-                        () -> !leaves
-                                || CreatedIndices.jobsIn(catalog.current()).isEmpty(),
+                        () -> !leaves || catalog.current().jobIds().isEmpty(),
                         ChangeTerms.NONE),
                 JobRecord.Wishes.UNLIMITED,
                 new byte[] {5},
@@ -489,8 +521,7 @@ class JobServiceTest {
             running.complete(run);
             return paused.join();
         });
-        Catalog denied =
-                CreatedIndices.forestall(catalog.current(), running.join().id(), "copy*,-copy-2");
+        Catalog denied = catalog.current().with(JobEntry.of(running.join().id()).withDenied("copy*,-copy-2"));
         var index = new IndexMetadata(name, name, 0, 1, 0, 1000, Json.object(), Json.object(), 1, Json.object());
         UnaryOperator<Catalog> creation = running.join().fence().around(before -> before.with(index));
         if (isCreated) assertThat(creation.apply(denied).indices()).containsKey(name);

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.catalog.Catalog;
-import io.sluice.catalog.CreatedIndices;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.error.Failures;
@@ -24,6 +23,7 @@ import io.sluice.indices.metadata.Narrowing;
 import io.sluice.job.JobKind;
 import io.sluice.job.JobRecord;
 import io.sluice.job.JobRun;
+import io.sluice.job.JobState;
 import io.sluice.job.Overtaking;
 import io.sluice.json.Json;
 import io.sluice.runtime.Clock;
@@ -34,14 +34,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A rewind or a clone as a job. It creates the index, and then waits until its copies serve. A try that is given up has its shards
- * retired, so each has a new uuid, and the job's state lists them all.
+ * retired, so each has a new uuid, and the job's checkpoint lists them all.
  */
 public record BranchJob(
         Branches branches,
@@ -119,8 +118,7 @@ public record BranchJob(
                         || e.status() == 429
                         || (e.status() == 500 && ++damaged < TRIES_BEFORE_DAMAGE);
                 if (!passing) return Errors.body(e);
-                run.report(new JobRecord.Progress(
-                        run.state(), status("preparing", 0, order.shards()).put("waiting", e.reason()), 0));
+                run.reportStatus(status("preparing", 0, order.shards()).put("waiting", e.reason()));
                 pause(run, pauseMillis);
                 if (e.status() != 500) pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
             }
@@ -132,13 +130,13 @@ public record BranchJob(
     /** The catalog decides between this and a request that is sent again, so that none gets the task of a job that is about to fail. */
     private boolean dropUnlessRepeated(BranchOrder order, JobRun run) {
         run.requireLease();
-        var _ = await(editor.store(
+        var _ = Failures.await(editor.store(
                 new Narrowing(run.fence()
-                        .around(catalog -> CreatedIndices.wasRepeated(catalog, run.id())
+                        .around(catalog -> catalog.job(run.id()).repeated()
                                 ? catalog
-                                : CreatedIndices.forestall(catalog, run.id(), order.target()))),
+                                : catalog.with(catalog.job(run.id()).withDenied(order.target())))),
                 CatalogEditor.DEFAULT_TIMEOUT));
-        return !CreatedIndices.wasRepeated(resolver.cached(), run.id());
+        return !resolver.cached().job(run.id()).repeated();
     }
 
     private static void pause(JobRun run, long millis) {
@@ -152,8 +150,7 @@ public record BranchJob(
         List<String> tries = tries(run);
         if (tries.isEmpty()) return null;
         Catalog latest = run.fence().settle();
-        if (CreatedIndices.isDeleted(latest, run.id(), order.target()))
-            throw SluiceException.indexNotFound(order.target());
+        if (latest.job(run.id()).hasLost(order.target(), latest)) throw SluiceException.indexNotFound(order.target());
         // A runner of release 0.4.0 leaves no note.
         return tries.stream()
                 .map(latest::byUuid)
@@ -163,11 +160,11 @@ public record BranchJob(
     }
 
     private static List<String> tries(JobRun run) {
-        return run.state().length == 0 ? List.of() : new Decoder(run.state()).strings();
+        return run.checkpoint().length == 0 ? List.of() : new Decoder(run.checkpoint()).strings();
     }
 
     private void create(BranchOrder order, JobRun run, Overtaking overtaking, ObjectNode response) {
-        Catalog latest = await(resolver.latest());
+        Catalog latest = Failures.await(resolver.latest());
         IndexMetadata source = latest.byUuid(order.sourceUuid());
         if (source == null) throw SluiceException.indexNotFound(order.sourceName());
         Names.checkNewIndex(latest, order.target());
@@ -175,18 +172,18 @@ public record BranchJob(
         byte[] state = new Encoder()
                 .strings(Stream.concat(tries(run).stream(), Stream.of(uuid)).toList())
                 .toBytes();
-        run.save(new JobRecord.Progress(state, status("preparing", 0, order.shards()), 0));
+        run.save(new JobRecord.Progress(state, status("preparing", 0, order.shards()), 0, JobState.PREPARING));
         var offshoot = new Branches.Offshoot(order.target(), uuid, copy -> {
             IndexMetadata index = order.shape(copy);
             return run.fence().around(overtaking.around(catalog -> lifecycle.add(catalog, index, order.aliases())));
         });
         if (order.instantMillis() == null) {
-            var _ = await(branches.cloneOf(source, offshoot));
+            var _ = Failures.await(branches.cloneOf(source, offshoot));
             return;
         }
         BranchJobs.requireHistory(source);
-        List<Integer> unsure =
-                await(branches.rewind(source, order.instantMillis(), offshoot)).clockWentBack();
+        List<Integer> unsure = Failures.await(branches.rewind(source, order.instantMillis(), offshoot))
+                .clockWentBack();
         if (!unsure.isEmpty()) unsure.forEach(response.putArray("clock_went_back")::add);
     }
 
@@ -204,23 +201,16 @@ public record BranchJob(
         IndexExpression own = IndexExpression.lenient(List.of(target.name())).andClosed();
         while (!run.wishes().cancelled()) {
             run.requireLease();
-            ClusterHealth now = await(health.await(own, ClusterHealth::isLoaded, LOOK));
+            ClusterHealth now = Failures.await(health.await(own, ClusterHealth::isLoaded, LOOK));
             if (resolver.cached().byUuid(target.uuid()) == null) throw SluiceException.indexNotFound(target.name());
             long total = Math.max(target.shards(), now.active() + now.count(WantedCopy.State.INITIALIZING));
             ObjectNode status = status(now.isLoaded() ? "done" : "loading", now.active(), total);
             String cause = LongWait.causeOfDelay(now);
-            run.report(new JobRecord.Progress(run.state(), cause == null ? status : status.put("waiting", cause), 0));
+            run.report(new JobRecord.Progress(
+                    run.checkpoint(), cause == null ? status : status.put("waiting", cause), 0, JobState.WORKING));
             if (now.isLoaded()) break;
         }
-        response.put("acknowledged", await(acknowledged))
+        response.put("acknowledged", Failures.await(acknowledged))
                 .put("shards_acknowledged", !run.wishes().cancelled());
-    }
-
-    static <T> T await(CompletableFuture<T> future) {
-        try {
-            return future.join();
-        } catch (CompletionException e) {
-            throw Failures.unwrap(e) instanceof RuntimeException cause ? cause : e;
-        }
     }
 }

@@ -2,7 +2,6 @@ package io.sluice.job.branch;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
-import io.sluice.catalog.CreatedIndices;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
@@ -131,7 +130,7 @@ public final class BranchJobs {
     }
 
     private Plan plan(Submission submission, @Nullable Long instantMillis) {
-        Catalog catalog = BranchJob.await(resolver.latest());
+        Catalog catalog = Failures.await(resolver.latest());
         IndexMetadata source = source(submission.source(), catalog);
         if (instantMillis != null) requireHistory(source);
         HintMistakes.refuseIn(submission.body());
@@ -156,7 +155,7 @@ public final class BranchJobs {
         IndexMetadata source = plan.source();
         long earliest = earliest(
                 source,
-                BranchJob.await(branches.summarys(source, new HistorySummary.Span(0, 0, WriteSeries.MINUTE_MILLIS))));
+                Failures.await(branches.summarys(source, new HistorySummary.Span(0, 0, WriteSeries.MINUTE_MILLIS))));
         if (instantMillis < earliest)
             throw SluiceException.illegalArgument("cannot rewind [" + source.name() + "] to "
                     + Instants.print(instantMillis) + ": its history begins at " + Instants.print(earliest));
@@ -188,10 +187,10 @@ public final class BranchJobs {
     /** It waits beyond the timeout if the clone may yet be dropped, since a 200 says that it goes on. */
     public static ObjectNode resultWithin(
             Duration timeout, CompletableFuture<ObjectNode> result, String target, Overtaking overtaking) {
-        var _ = BranchJob.await(
+        var _ = Failures.await(
                 result.copy().completeOnTimeout(Json.object(), timeout.toMillis(), TimeUnit.MILLISECONDS));
-        overtaking.onNamingTask(() -> BranchJob.await(result));
-        if (result.isDone()) return BranchJob.await(result);
+        overtaking.onNamingTask(() -> Failures.await(result));
+        if (result.isDone()) return Failures.await(result);
         ObjectNode late = Json.object();
         late.putObject("response")
                 .put("acknowledged", false)
@@ -225,10 +224,9 @@ public final class BranchJobs {
     /** Its first client may have left unanswered. False if it is too late. */
     private boolean keepFromBeingDropped(JobRecord job, BranchOrder order, JobRequest request) {
         long id = job.label().id();
-        if (job.ending() != null || CreatedIndices.uuidOf(resolver.cached(), id, order.target()) != null)
-            return carriesOut(job, order);
-        var _ = BranchJob.await(
-                editor.store(new Narrowing(catalog -> CreatedIndices.noteRepeat(catalog, id)), request.terms()));
+        if (job.ending() != null || resolver.cached().job(id).hasSettled(order.target())) return carriesOut(job, order);
+        var _ = Failures.await(editor.store(
+                new Narrowing(catalog -> catalog.with(catalog.job(id).asRepeated())), request.terms()));
         // The record is read last, since a job's notes go once it has ended.
         return carriesOut(job, order)
                 && jobs.find(id).filter(now -> carriesOut(now, order)).isPresent();

@@ -2,6 +2,7 @@ package io.sluice.job.byquery;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexResolver;
 import io.sluice.indices.IndexTarget;
@@ -151,7 +152,7 @@ final class Copying implements MatchAction {
                         .toList(),
                 memory);
         // An index that an alias has left no longer gets its writes.
-        List<IndexTarget> targets = JobMeans.await(means.resolver().lookUp(places::targetsIn));
+        List<IndexTarget> targets = Failures.await(means.resolver().lookUp(places::targetsIn));
         matches.stream()
                 .map(ListedMatch::source)
                 .distinct()
@@ -256,7 +257,7 @@ final class Copying implements MatchAction {
         requireFit(name, means.resolver().cached(), sources);
         boolean isNew = !progress.destinations.uuids.containsKey(name)
                 && !exists(name, means.resolver().cached());
-        IndexTarget target = JobMeans.await(
+        IndexTarget target = Failures.await(
                 isNew ? means.creator().createForWrite(name) : means.resolver().forWrite(name));
         progress.createdAnIndex |= isNew;
         String uuid = target.index().uuid();

@@ -21,7 +21,6 @@ import io.sluice.write.route.WriteRouter;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
@@ -66,7 +65,7 @@ public record JobMeans(
                 .map(some -> router.execute(some, WriteRouter.Refresh.NO, HoldLimit.FOR_READS, claim))
                 .toList();
         List<Outcome> found = sent.stream()
-                .flatMap(results -> await(results).outcomes().stream())
+                .flatMap(results -> Failures.await(results).outcomes().stream())
                 .toList();
         for (Outcome outcome : found) {
             if (outcome instanceof Outcome.Failed failed) throw failed.cause();
@@ -85,7 +84,7 @@ public record JobMeans(
     void refresh(QueryOrder order, JobProgress progress) {
         while (order.refresh()) {
             try {
-                await(router.refresh(progress.shards.keySet().stream()
+                Failures.await(router.refresh(progress.shards.keySet().stream()
                         .map(ShardId::indexUuid)
                         .distinct()
                         .map(resolver.cached()::byUuid)
@@ -111,19 +110,10 @@ public record JobMeans(
 
     /** Waits for a reply of that kind, and throws the failure that comes in its place. */
     static <T extends ShardReply> T reply(CompletableFuture<ShardReply> pending, Class<T> kind) {
-        ShardReply reply = await(pending);
+        ShardReply reply = Failures.await(pending);
         if (reply instanceof ShardReply.Done done)
             throw ((Outcome.Failed) done.outcomes().getFirst()).cause();
         return kind.cast(reply);
-    }
-
-    /** Waits for the future, and throws its failure unwrapped. */
-    static <T> T await(CompletableFuture<T> future) {
-        try {
-            return future.join();
-        } catch (CompletionException e) {
-            throw Failures.unwrap(e) instanceof RuntimeException cause ? cause : e;
-        }
     }
 
     /** Whether the same call may well succeed later. */

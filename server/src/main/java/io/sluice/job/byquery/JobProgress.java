@@ -4,6 +4,7 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
+import io.sluice.job.JobState;
 import io.sluice.write.JobCounts;
 import java.util.HexFormat;
 import java.util.List;
@@ -13,14 +14,8 @@ import java.util.TreeMap;
 
 /** What a job's next runner needs to know. Only the job's own thread uses it. */
 final class JobProgress {
-    enum Phase {
-        LISTING,
-        WRITING,
-        /** It has decided to end, and must be told so: the tallies that it has closed look as if they had everything. */
-        CLOSING
-    }
-
-    Phase phase = Phase.LISTING;
+    /** A successor must be told of {@link JobState#CLOSING}, since the tallies that were closed look as if they had everything. */
+    JobState state = JobState.PREPARING;
 
     /** Names the parts of the list of matches. */
     long listing;
@@ -95,7 +90,7 @@ final class JobProgress {
         JobProgress progress = new JobProgress();
         if (state.length == 0) return progress;
         Decoder in = new Decoder(state);
-        progress.phase = in.choice(Phase.values());
+        progress.state = in.choice(JobState.values());
         progress.listing = in.fixedLong();
         progress.partSizes = in.list(Decoder::number);
         progress.total = in.number();
@@ -118,7 +113,7 @@ final class JobProgress {
     }
 
     byte[] encode() {
-        Encoder out = new Encoder().number(phase.ordinal()).fixedLong(listing);
+        Encoder out = new Encoder().number(state.ordinal()).fixedLong(listing);
         unwritten.writeTo(
                 out.list(partSizes, (size, _) -> out.number(size)).number(total).number(done));
         out.flag(cancelled).flag(createdAnIndex).number(retries).number(throttledMillis);

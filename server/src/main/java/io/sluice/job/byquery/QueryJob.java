@@ -3,6 +3,7 @@ package io.sluice.job.byquery;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.failure.Errors;
 import io.sluice.id.ShardId;
@@ -10,7 +11,7 @@ import io.sluice.indices.DeletedIndexRetry;
 import io.sluice.job.JobRecord;
 import io.sluice.job.JobRun;
 import io.sluice.job.JobService;
-import io.sluice.job.byquery.JobProgress.Phase;
+import io.sluice.job.JobState;
 import io.sluice.job.byquery.MatchAction.PlacedWrite;
 import io.sluice.job.byquery.MatchAction.WriteRound;
 import io.sluice.memory.MemoryClaim;
@@ -80,7 +81,7 @@ final class QueryJob {
         this.run = run;
         room = new JobRoom(means.memory());
         listMemory = means.memory().open();
-        progress = JobProgress.decode(run.state());
+        progress = JobProgress.decode(run.checkpoint());
         if (run.isResumed()) progress.losses.watchFrom(progress.done, () -> run.save(snapshot()));
         places = new MatchIndices(order, sources, progress.heirs);
         matchAction = MatchAction.of(means.behind(run.fence()), places, progress);
@@ -105,10 +106,10 @@ final class QueryJob {
                 listMemory) {
             // Its catalog may not have the job's indices yet, which would then pass for deleted.
             while (begun == null
-                    && !attempt(() -> JobMeans.await(means.resolver().latest()))) run.requireLease();
+                    && !attempt(() -> Failures.await(means.resolver().latest()))) run.requireLease();
             try (var _ = room.holdViews(order, sources, means.resolver().cached())) {
-                if (progress.phase == Phase.LISTING) list(begun);
-                if (progress.phase == Phase.WRITING) write();
+                if (progress.state == JobState.PREPARING) list(begun);
+                if (progress.state == JobState.WORKING) write();
             }
         } catch (CancellationException e) {
             throw e;
@@ -116,9 +117,9 @@ final class QueryJob {
             progress.fail(order, Errors.explain(e));
         }
         land();
-        if (progress.phase != Phase.CLOSING) {
+        if (progress.state != JobState.CLOSING) {
             progress.cancelled = run.wishes().cancelled();
-            progress.phase = Phase.CLOSING;
+            progress.state = JobState.CLOSING;
             run.save(snapshot());
         }
         progress.noteClosed(writes.close(progress.shards.keySet()));
@@ -141,7 +142,7 @@ final class QueryJob {
         for (; ; JobRun.sleep(JobMeans.RETRY_MILLIS)) {
             run.requireLease();
             try {
-                return JobMeans.await(means.resolver().latest());
+                return Failures.await(means.resolver().latest());
             } catch (SluiceException e) {
                 if (e.status() != 503) throw e;
             }
@@ -162,7 +163,7 @@ final class QueryJob {
 
     /** Nothing has been written yet, so a listing that cannot go on can start again. */
     private void list(@Nullable MatchListing begun) {
-        for (MatchListing listing = begun; progress.phase == Phase.LISTING && goesOn(); listing = null) {
+        for (MatchListing listing = begun; progress.state == JobState.PREPARING && goesOn(); listing = null) {
             try {
                 store(listing != null ? listing : new MatchListing(means, order, sources, RequestAge.NONE));
             } catch (SluiceException e) {
@@ -195,7 +196,7 @@ final class QueryJob {
             var patience = new MatchListing.Patience(
                     notes,
                     () -> {
-                        JobMeans.await(lastStored);
+                        Failures.await(lastStored);
                         return IntStream.range(0, sizes.size())
                                 .mapToObj(this::readPart)
                                 .flatMap(List::stream);
@@ -204,7 +205,7 @@ final class QueryJob {
             List<ListedMatch> next = sizes.isEmpty() ? firstPart(listing, patience) : listing.next(patience);
             if (next.isEmpty()) break;
             String name = progress.partName(sizes.size());
-            JobMeans.await(stored);
+            Failures.await(stored);
             stored = JobService.aside(() -> {
                 run.putPart(name, ListedMatch.encode(next));
                 return true;
@@ -213,12 +214,12 @@ final class QueryJob {
             sizes.add((long) next.size());
             listed += next.size();
         }
-        JobMeans.await(stored);
+        Failures.await(stored);
         places.requireListedWhole(means.resolver().cached());
         progress.total = listed;
         progress.partSizes = sizes;
         // It is saved along with the first round's shards.
-        progress.phase = Phase.WRITING;
+        progress.state = JobState.WORKING;
     }
 
     /** The first pages are too short for an object and a round of their own. */
@@ -388,7 +389,7 @@ final class QueryJob {
         Flight landing = flight;
         if (landing == null) return;
         flight = null;
-        TalliedWrites.Sent sent = JobMeans.await(landing.sent());
+        TalliedWrites.Sent sent = Failures.await(landing.sent());
         progress.shards.putAll(sent.counts());
         progress.retries += sent.retries();
         if (sent.isWhole()) {
@@ -401,7 +402,7 @@ final class QueryJob {
         else if (sent.isWhole()) progress.unwritten = progress.unwritten.plus(landing.unwritten());
         SluiceException refusal = sent.refusal();
         if (refusal != null && WriteRouter.isMisdirected(new Outcome.Failed(refusal))) {
-            var _ = attempt(() -> JobMeans.await(means.resolver().latest()));
+            var _ = attempt(() -> Failures.await(means.resolver().latest()));
         } else if (refusal != null) progress.fail(order, refusal);
         run.report(snapshot());
     }
@@ -431,6 +432,9 @@ final class QueryJob {
 
     private JobRecord.Progress snapshot(long pausedUntilMillis) {
         return new JobRecord.Progress(
-                progress.encode(), new JobAnswers(order, progress, run.wishes().rate()).status(), pausedUntilMillis);
+                progress.encode(),
+                new JobAnswers(order, progress, run.wishes().rate()).status(),
+                pausedUntilMillis,
+                progress.state);
     }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.Rebuild;
+import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexTarget;
 import io.sluice.job.JobKind;
@@ -65,13 +66,13 @@ public final class QueryJobs {
         @Override
         public void abandon(JobRun run) {
             var _ = new TalliedWrites(means, run, true)
-                    .close(JobProgress.decode(run.state()).shards.keySet());
+                    .close(JobProgress.decode(run.checkpoint()).shards.keySet());
         }
 
         @Override
-        public boolean needs(byte[] order, byte[] state, String indexUuid) {
+        public boolean needs(byte[] order, byte[] checkpoint, String indexUuid) {
             Decoder in = Decoder.message(order);
-            JobProgress progress = JobProgress.decode(state);
+            JobProgress progress = JobProgress.decode(checkpoint);
             var places = new MatchIndices(Records.read(in, QueryOrder.class), MatchSource.readAll(in), progress.heirs);
             Catalog catalog = means.resolver().cached();
             return Stream.concat(places.neededIn(catalog), progress.destinations.neededIn(catalog))
@@ -173,7 +174,7 @@ public final class QueryJobs {
     private Choice choose(QueryOrder order, Catalog atArrival, Supplier<RequestAge> age, MemoryClaim memory) {
         while (true) {
             Catalog before = means.resolver().cached();
-            List<IndexTarget> targets = JobMeans.await(means.resolver().resolve(order.indices(), Duration.ZERO));
+            List<IndexTarget> targets = Failures.await(means.resolver().resolve(order.indices(), Duration.ZERO));
             List<MatchSource> sources = sourcesOf(targets, before, order, memory);
             Catalog catalog = means.resolver().cached();
             if (order.copy() == null) {

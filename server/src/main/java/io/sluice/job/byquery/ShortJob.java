@@ -2,6 +2,7 @@ package io.sluice.job.byquery;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
+import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.job.JobRecord;
 import io.sluice.job.JobRun;
@@ -82,7 +83,7 @@ final class ShortJob {
                 means.requireNamedIndices(order, progress);
                 if (places.mayLeaveATargetBehind() && !matches.isEmpty())
                     places.requireNoTargetLeftBehind(
-                            JobMeans.await(means.resolver().latest()));
+                            Failures.await(means.resolver().latest()));
             } catch (SluiceException e) {
                 progress.fail(order, e);
             }
@@ -128,7 +129,7 @@ final class ShortJob {
     /** Sends the matches at those positions again, perhaps to a rebuild's target. Throws if the names no longer show them. */
     private void finish(MatchIndices places, List<ListedMatch> matches, BitSet astray) {
         if (astray.isEmpty()) return;
-        Catalog catalog = JobMeans.await(means.resolver().latest());
+        Catalog catalog = Failures.await(means.resolver().latest());
         goOver(places, places.newSuccessorsIn(catalog), matches, i -> !astray.get(i));
         finish(
                 places,
@@ -159,7 +160,7 @@ final class ShortJob {
                 progress.retries++;
                 JobRun.sleep(PAUSE_MILLIS);
             }
-            List<Outcome> outcomes = JobMeans.await(means.router()
+            List<Outcome> outcomes = Failures.await(means.router()
                             .execute(
                                     left.stream().map(PlacedWrite::item).toList(), views, WriteRouter.Refresh.NO, hold))
                     .outcomes();

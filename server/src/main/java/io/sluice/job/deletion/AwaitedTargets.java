@@ -2,7 +2,6 @@ package io.sluice.job.deletion;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.ChangeTerms;
-import io.sluice.catalog.CreatedIndices;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexExpression;
 import io.sluice.indices.metadata.CatalogEditor;
@@ -73,7 +72,8 @@ public record AwaitedTargets(JobService jobs, CatalogEditor editor) {
         }
         Catalog next = catalog;
         for (Map.Entry<Long, List<String>> job : targets.entrySet()) {
-            for (String target : job.getValue()) next = CreatedIndices.forestall(next, job.getKey(), target);
+            for (String target : job.getValue())
+                next = next.with(next.job(job.getKey()).withDenied(target));
         }
         return next;
     }

@@ -2,11 +2,11 @@ package io.sluice.job.rebuild;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
-import io.sluice.catalog.CreatedIndices;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.failure.Errors;
 import io.sluice.indices.IndexExpression;
 import io.sluice.indices.health.HealthWatch;
 import io.sluice.indices.metadata.IndexLifecycle;
@@ -55,7 +55,7 @@ final class RebuildJob {
         this.order = order;
         this.run = run;
         watch = new FeedWatch(order.source(), means.scheduler()::millis);
-        progress = RebuildProgress.decode(run.state());
+        progress = RebuildProgress.decode(run.checkpoint());
     }
 
     /** It completes {@code begun} once the target exists, or cannot, or the job is left to another runner. */
@@ -64,7 +64,7 @@ final class RebuildJob {
             while (!passes(() -> begin(overtaking))) JobRun.sleep(POLL_MILLIS);
         } catch (SluiceException refusal) {
             begun.completeExceptionally(refusal);
-            return failure(refusal);
+            return Errors.body(refusal);
         } finally {
             begun.complete(null);
         }
@@ -75,9 +75,9 @@ final class RebuildJob {
             else JobRun.sleep(POLL_MILLIS);
         }
         while (!passes(this::end)) JobRun.sleep(POLL_MILLIS);
-        if (!progress.switched() && givenUp != null) return failure(givenUp);
+        if (!progress.switched() && givenUp != null) return Errors.body(givenUp);
         if (!progress.switched() && !run.wishes().cancelled())
-            return failure(new SluiceException(
+            return Errors.body(new SluiceException(
                     404,
                     SluiceException.INDEX_NOT_FOUND,
                     "[" + order.source() + "] or [" + order.target()
@@ -85,12 +85,6 @@ final class RebuildJob {
         ObjectNode response = progress.status(null).put("index", order.target());
         return Json.object()
                 .set("response", progress.switched() ? response : response.put("canceled", "by user request"));
-    }
-
-    private static ObjectNode failure(SluiceException cause) {
-        return Json.object()
-                .put("status", cause.status())
-                .set("error", Json.object().put("type", cause.type()).put("reason", cause.reason()));
     }
 
     /** False if it has to be tried again. */
@@ -118,8 +112,7 @@ final class RebuildJob {
             Failures.await(means.catalog().refresh());
             return;
         }
-        if (CreatedIndices.uuidOf(run.fence().settle(), run.id(), order.target()) == null)
-            edit(overtaking.around(this::withTarget));
+        if (!run.fence().settle().job(run.id()).hasSettled(order.target())) edit(overtaking.around(this::withTarget));
         IndexMetadata source = means.catalog().current().byUuid(order.sourceUuid());
         progress =
                 new RebuildProgress(Collections.nCopies(source == null ? 1 : source.shards(), FeedState.START), false);
@@ -149,7 +142,7 @@ final class RebuildJob {
                 Failures.await(means.catalog().retire(rebuildIndices.target().shardIds()));
             return;
         }
-        if (CreatedIndices.uuidOf(means.catalog().current(), run.id(), order.target()) == null)
+        if (!means.catalog().current().job(run.id()).hasSettled(order.target()))
             edit(catalog -> withTargetNoted(catalog, run.id(), order.kind()));
         if (disksChecked == null || disksChecked.ageMillis() > DISK_CHECK_MILLIS) {
             disks = DiskGuard.of(
@@ -173,8 +166,8 @@ final class RebuildJob {
         RebuildIndices rebuildIndices = RebuildIndices.of(catalog, job);
         return rebuildIndices == null
                 ? catalog
-                : CreatedIndices.note(
-                        catalog, job, rebuildIndices.target().withClosed(kind != RebuildOrder.Kind.REBUILD));
+                : catalog.with(catalog.job(job)
+                        .withCreated(rebuildIndices.target().withClosed(kind != RebuildOrder.Kind.REBUILD)));
     }
 
     /** It must end by itself, so what would keep it waiting for an operator makes it fail. */

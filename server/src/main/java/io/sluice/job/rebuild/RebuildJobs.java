@@ -178,12 +178,7 @@ public final class RebuildJobs {
     }
 
     private static void requireSuccess(ObjectNode result) {
-        if (result.has("error"))
-            throw new SluiceException(
-                    result.path("status").asInt(500),
-                    result.at("/error/type").asText(),
-                    result.at("/error/reason").asText());
-        if (result.path("response").has("canceled"))
+        if (JobRecord.Ending.requireSuccess(result).path("response").has("canceled"))
             throw new SluiceException(409, "task_cancelled_exception", "its task was cancelled");
     }
 

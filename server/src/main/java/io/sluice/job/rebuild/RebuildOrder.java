@@ -4,8 +4,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.catalog.Catalog;
-import io.sluice.catalog.CreatedIndices;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.JobEntry;
 import io.sluice.catalog.Rebuild;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.metadata.AliasChanges;
@@ -170,7 +170,9 @@ public record RebuildOrder(
     /** Throws a 400 for the target of a split or shrink that is under way. */
     public static void requireMayOpen(IndexMetadata index, Catalog catalog) {
         Rebuild rebuild = catalog.rebuildInto(index.uuid());
-        if (rebuild != null && !CreatedIndices.wasCreatedOpen(catalog, rebuild.job(), index.name()))
+        if (rebuild == null) return;
+        JobEntry.Created created = catalog.job(rebuild.job()).created().get(index.name());
+        if (created == null || !created.open())
             throw SluiceException.illegalArgument(
                     "index [" + index.name() + "] is still being filled, and opens by itself once it is whole");
     }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.job.JobRecord;
+import io.sluice.job.JobState;
 import io.sluice.json.Json;
 import io.sluice.write.message.FeedState;
 import java.util.Comparator;
@@ -30,7 +31,10 @@ public record RebuildProgress(List<FeedState> feeds, boolean switched) {
 
     JobRecord.Progress toSave(@Nullable String obstacle) {
         return new JobRecord.Progress(
-                new Encoder().list(feeds, FeedState::writeTo).flag(switched).toBytes(), status(obstacle), 0);
+                new Encoder().list(feeds, FeedState::writeTo).flag(switched).toBytes(),
+                status(obstacle),
+                0,
+                switched ? JobState.CLOSING : feeds.isEmpty() ? JobState.PREPARING : JobState.WORKING);
     }
 
     public ObjectNode status(@Nullable String obstacle) {

@@ -2,8 +2,16 @@ package io.sluice.job.byquery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.binary.AtFeatureLevel;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Formats;
 import io.sluice.id.ShardId;
+import io.sluice.job.JobState;
+import io.sluice.schema.Records;
 import io.sluice.write.JobCounts;
+import io.sluice.write.WriteCondition;
+import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -18,5 +26,40 @@ class JobProgressTest {
         JobProgress resumed = JobProgress.decode(saved.encode());
         resumed.noteClosed(Map.of(old, JobCounts.ofNoops(0), target, JobCounts.ofNoops(50)));
         assertThat(resumed.counts()).isEqualTo(JobCounts.ofNoops(200));
+    }
+
+    @Test
+    void whatFeatureLevelOneSavedGoesOn() {
+        JobProgress resumed =
+                JobProgress.decode(Base64.getDecoder().decode("AQAAAAAAAAAAAcgByAEyAAAAAAAAAAAAAAAAAAAA"));
+        assertThat(resumed.state).isEqualTo(JobState.WORKING);
+        assertThat(resumed.partSizes).containsExactly(200L);
+        assertThat(JobProgress.decode(resumed.encode()).done).isEqualTo(50);
+    }
+
+    /** Release 0.5.0 wrote it. */
+    @Test
+    @AtFeatureLevel(2)
+    void anOrderKeepsItsBytesAtLevelTwoAndGainsRequireAliasAtThree() {
+        byte[] stored = Base64.getDecoder()
+                .decode("AgEFaXRlbXMAAQEAAQFyAnt9AAkBAAUG//////////kBBGNvcHkBBGtlZXABAWEBAWIBBWl0ZW1zAnUxAAAAAAAA//"
+                        + "////////8=");
+        Decoder in = Decoder.message(stored);
+        QueryOrder order = Records.read(in, QueryOrder.class);
+        List<MatchSource> sources = MatchSource.readAll(in);
+        assertThat(order.copy()).isEqualTo(copy(false));
+        assertThat(JobRoom.stored(order, sources)).isEqualTo(stored);
+
+        Formats.learnOfLevel(3);
+        var strict = new QueryOrder(
+                order.verb(), order.indices(), List.of(), "{}", null, 9, true, false, 5, 6, -7, copy(true));
+        in = Decoder.message(JobRoom.stored(strict, sources));
+        assertThat(Records.read(in, QueryOrder.class)).isEqualTo(strict);
+        assertThat(MatchSource.readAll(in)).isEqualTo(sources);
+    }
+
+    private static QueryOrder.Copy copy(boolean requiresAlias) {
+        return new QueryOrder.Copy(
+                "copy", WriteCondition.Kind.ABSENT, "keep", List.of("a"), List.of("b"), requiresAlias);
     }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.catalog.Catalog;
-import io.sluice.catalog.CreatedIndices;
 import io.sluice.indices.IndexExpression;
 import io.sluice.indices.metadata.IndexSettings;
 import io.sluice.job.DeletedNames;
@@ -36,7 +35,8 @@ final class AwaitedTargetsTest {
 
     @Test
     void aDeletionThatFindsNothingStopsAJobOnlyIfItNamesNothingElse() {
-        assertThat(CreatedIndices.isDeleted(afterDeleting("copy"), 7, "copy")).isTrue();
+        assertThat(afterDeleting("copy").job(7).hasLost("copy", afterDeleting("copy")))
+                .isTrue();
         assertThatThrownBy(() -> afterDeleting("typo", "copy")).hasMessageContaining("no such index [typo]");
     }
 

@@ -3,7 +3,6 @@ package io.sluice.job.rebuild;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.catalog.Catalog;
-import io.sluice.catalog.CreatedIndices;
 import io.sluice.catalog.Rebuild;
 import io.sluice.job.rebuild.RebuildOrder.Kind;
 import io.sluice.write.FakeCatalog;
@@ -18,7 +17,11 @@ final class RebuildJobTest {
         Catalog catalog = source.current()
                 .with(source.index().copy("new", "u2", 0).withClosed(true))
                 .with(Rebuild.begun(7, source.index().uuid(), "u2", "{}"));
-        assertThat(CreatedIndices.wasCreatedOpen(RebuildJob.withTargetNoted(catalog, 7, kind), 7, "new"))
+        assertThat(RebuildJob.withTargetNoted(catalog, 7, kind)
+                        .job(7)
+                        .created()
+                        .get("new")
+                        .open())
                 .isEqualTo(kind == Kind.REBUILD);
     }
 }

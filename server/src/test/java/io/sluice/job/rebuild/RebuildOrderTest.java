@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.catalog.Catalog;
-import io.sluice.catalog.CreatedIndices;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.indices.metadata.Blueprint;
@@ -112,8 +111,9 @@ final class RebuildOrderTest {
     void onlyATargetThatBeganOpenCanBeOpenedWhileItIsFilled() {
         IndexMetadata closed = target("{}").withClosed(true);
         Catalog catalog = rebuilding("{}").with(closed);
-        RebuildOrder.requireMayOpen(closed, CreatedIndices.note(catalog, 7, target("{}")));
-        assertThatThrownBy(() -> RebuildOrder.requireMayOpen(closed, CreatedIndices.note(catalog, 7, closed)))
+        RebuildOrder.requireMayOpen(closed, catalog.with(catalog.job(7).withCreated(target("{}"))));
+        assertThatThrownBy(() -> RebuildOrder.requireMayOpen(
+                        closed, catalog.with(catalog.job(7).withCreated(closed))))
                 .hasMessageContaining("still being filled");
     }
 

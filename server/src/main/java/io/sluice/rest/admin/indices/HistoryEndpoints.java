@@ -146,10 +146,6 @@ public final class HistoryEndpoints {
     }
 
     private static RestResponse answer(ObjectNode result) {
-        if (!result.has("error")) return RestResponse.ok(result.get("response"));
-        throw new SluiceException(
-                result.path("status").asInt(),
-                result.at("/error/type").asText(),
-                result.at("/error/reason").asText());
+        return RestResponse.ok(JobRecord.Ending.requireSuccess(result).get("response"));
     }
 }
