@@ -26,7 +26,7 @@ The head is the largest record that is sent often. These are for one with 100 sh
 
 We chose (b). The speeds are alike, and neither matters: a head is encoded or decoded a few times a second. Option (a) triples the code for each record and deletes none while level 2 is supported. Its level 2 path would also be run only by the tests that ask for that level, whereas in (b) both levels share the fixed part. Option (a) has real merits that we gave up: a standard tool reads its objects, and a field can be removed.
 
-The choice was made from the constraint, and the prototype was written while (b) was being built. We expected the generated code to be much the faster. It is not, because it builds its own objects and the records are then copied out of those.
+The choice was made from the constraint, and the prototype was written while (b) was being built. We expected the generated code to be much the faster. It is not, probably because it builds its own objects and the records are then copied out of those.
 
 **The change did not delete more than it added,** which was the aim. The derived codecs removed less than the schema package costs, and the conversions for level 2 come on top.
 

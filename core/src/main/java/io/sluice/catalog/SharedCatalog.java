@@ -1,7 +1,6 @@
 package io.sluice.catalog;
 
 import io.sluice.binary.CorruptDataException;
-import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
@@ -73,6 +72,8 @@ public final class SharedCatalog implements CatalogService {
     /** An encoded {@link CatalogDelta}, with fingerprints of the names and addresses of the nodes that its sender counts as live. */
     private record Announcement(long audience, byte[] delta, long addresses) {}
 
+    private record Confirmation(boolean confirmed, boolean mayHaveTwin) {}
+
     /** How the nodes took the catalog of that version from a relay. */
     private record Relayed(long version, boolean acknowledged, boolean missesAbsent) {}
 
@@ -120,10 +121,8 @@ public final class SharedCatalog implements CatalogService {
         stored.onUntoldDeletion(() -> fibers.start(this::tellOfCurrent));
         transport.register(
                 CHANGED,
-                (_, request) -> fibers.supply(() -> new Encoder()
-                        .flag(learn(request))
-                        .flag(mayHaveTwin.getAsBoolean())
-                        .toBytes()));
+                (_, request) -> fibers.supply(
+                        () -> Records.toBytes(new Confirmation(learn(request), mayHaveTwin.getAsBoolean()))));
         transport.register(
                 READ, (_, _) -> fibers.supply(() -> OneField.of(stored.refresh().version())));
         transport.register(RELAY, (_, _) -> fibers.supply(this::relay));
@@ -364,20 +363,22 @@ public final class SharedCatalog implements CatalogService {
         return fingerprint(known == null ? List.of() : known.liveAddresses());
     }
 
+    /** Nodes compare it, so it must not depend on the feature level that each knows. */
     private static long fingerprint(List<String> texts) {
         CRC32C crc = new CRC32C();
-        crc.update(OneField.of(texts));
+        crc.update(new Encoder().strings(texts).toBytes());
         return crc.getValue();
     }
 
     private static boolean mayHaveTwin(byte[] reply) {
-        Decoder in = new Decoder(reply);
-        boolean confirmed = in.flag();
-        return confirmed && in.flag();
+        Confirmation answer = Records.fromBytes(reply, Confirmation.class);
+        return answer.confirmed() && answer.mayHaveTwin();
     }
 
     private static long confirmations(Map<String, byte[]> replies) {
-        return replies.values().stream().filter(reply -> OneField.flag(reply)).count();
+        return replies.values().stream()
+                .filter(reply -> Records.fromBytes(reply, Confirmation.class).confirmed())
+                .count();
     }
 
     /** What callers do next may take long, and must not hold up the protocol. */

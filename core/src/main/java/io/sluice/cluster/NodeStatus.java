@@ -3,6 +3,7 @@ package io.sluice.cluster;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.load.NodeLoad;
+import io.sluice.schema.PlusOne;
 import io.sluice.shard.Freshness;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,7 @@ public record NodeStatus(
             return new Problem(reason, false, false, List.of(), true);
         }
 
-        /** It is both slow and stops writes, which no other problem does. So a controller of 0.4.0 at least tries a hand-over. */
+        /** It is both slow and stops writes, which no other problem does.  */
         public static Problem hungDisk(String reason) {
             return new Problem(reason, true, true, List.of(), true);
         }
@@ -77,7 +78,7 @@ public record NodeStatus(
             CheckpointId latest,
             boolean following,
             long lagMillis,
-            long proofAgeMillis,
+            @PlusOne long proofAgeMillis,
             long sizeBytes,
             long bytesBehind,
             long bytesFetched,

@@ -1,9 +1,6 @@
 package io.sluice.cluster;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.cluster.NodeStatus.CopyStatus;
-import io.sluice.cluster.NodeStatus.PrimaryState;
 import io.sluice.cluster.NodeStatus.PrimaryStatus;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
@@ -13,11 +10,33 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Writes a {@link NodeStatus} as its difference from an earlier one, and reads it back. */
-public final class StatusDelta {
+/**
+ * A {@link NodeStatus} as its difference from an earlier one. Each list by shard is sent as the items that are new or changed, and then
+ * the shards that it no longer has.
+ *
+ * @param costs null if they are as they were
+ */
+public record StatusDelta(
+        long storeFailingMillis,
+        long freeDiskBytes,
+        long totalDiskBytes,
+        double requestsPerSecond,
+        double requestShare,
+        List<ShardId> stored,
+        List<ShardId> storedGone,
+        List<CopyStatus> copies,
+        List<ShardId> copiesGone,
+        List<PrimaryStatus> primaries,
+        List<ShardId> primariesGone,
+        boolean warm,
+        List<ShardId> cold,
+        List<ShardId> coldGone,
+        int processors,
+        @Nullable Map<ShardId, ShardCost> costs,
+        List<NodeStatus.Problem> problems) {
     /** The difference from this is the whole status. */
     public static final NodeStatus NOTHING =
             new NodeStatus(0, 0, 0, 0, 0, List.of(), List.of(), List.of(), NodeLoad.UNKNOWN, List.of());
@@ -27,8 +46,6 @@ public final class StatusDelta {
 
     /** An ordinary refresh brings less, and less would not delay a takeover by much. */
     private static final long FAR_BEHIND_BYTES = 16L << 20;
-
-    private StatusDelta() {}
 
     /** Blurs what changes with every refresh and means nothing to the controller, so that a healthy node has no news. */
     public static NodeStatus forController(NodeStatus status) {
@@ -60,36 +77,48 @@ public final class StatusDelta {
         return status.problems().stream().anyMatch(NodeStatus.Problem::slow) ? SLOW : List.of();
     }
 
-    public static void write(NodeStatus base, NodeStatus status, Encoder out) {
-        out.number(status.storeFailingMillis()).number(status.freeDiskBytes()).number(status.totalDiskBytes());
-        out.fixedLong(Double.doubleToLongBits(status.requestsPerSecond()));
-        out.fixedLong(Double.doubleToLongBits(status.requestShare()));
-        writeChanges(base.storedShards(), status.storedShards(), id -> id, ShardId::writeTo, out);
-        writeChanges(base.copies(), status.copies(), CopyStatus::shard, StatusDelta::write, out);
-        writeChanges(base.primaries(), status.primaries(), PrimaryStatus::shard, StatusDelta::write, out);
-        write(base.load(), status.load(), out);
-        out.list(
-                status.problems(),
-                (problem, to) -> to.string(problem.reason())
-                        .flag(problem.stopsWrites())
-                        .flag(problem.holdsUpFiles())
-                        .list(problem.withoutPrimary(), ShardId::writeTo)
-                        .flag(problem.slow()));
+    public static StatusDelta between(NodeStatus base, NodeStatus status) {
+        var stored = ListDelta.between(base.storedShards(), status.storedShards(), id -> id);
+        var copies = ListDelta.between(base.copies(), status.copies(), CopyStatus::shard);
+        var primaries = ListDelta.between(base.primaries(), status.primaries(), PrimaryStatus::shard);
+        NodeLoad load = status.load();
+        var cold = ListDelta.between(base.load().coldCopies(), load.coldCopies(), id -> id);
+        return new StatusDelta(
+                status.storeFailingMillis(),
+                status.freeDiskBytes(),
+                status.totalDiskBytes(),
+                status.requestsPerSecond(),
+                status.requestShare(),
+                stored.changed,
+                stored.gone,
+                copies.changed,
+                copies.gone,
+                primaries.changed,
+                primaries.gone,
+                load.warm(),
+                cold.changed,
+                cold.gone,
+                load.processors(),
+                load.costs().equals(base.load().costs()) ? null : load.costs(),
+                status.problems());
     }
 
-    public static NodeStatus read(NodeStatus base, Decoder in) {
+    public NodeStatus applyTo(NodeStatus base) {
         return new NodeStatus(
-                in.number(),
-                in.number(),
-                in.number(),
-                Double.longBitsToDouble(in.fixedLong()),
-                Double.longBitsToDouble(in.fixedLong()),
-                readChanges(base.storedShards(), id -> id, ShardId::readFrom, in),
-                readChanges(base.copies(), CopyStatus::shard, StatusDelta::readCopy, in),
-                readChanges(base.primaries(), PrimaryStatus::shard, StatusDelta::readPrimary, in),
-                readLoad(base.load(), in),
-                in.list(from -> new NodeStatus.Problem(
-                        from.string(), from.flag(), from.flag(), from.list(ShardId::readFrom), from.flag())));
+                storeFailingMillis,
+                freeDiskBytes,
+                totalDiskBytes,
+                requestsPerSecond,
+                requestShare,
+                new ListDelta<>(stored, storedGone).applyTo(base.storedShards(), id -> id),
+                new ListDelta<>(copies, copiesGone).applyTo(base.copies(), CopyStatus::shard),
+                new ListDelta<>(primaries, primariesGone).applyTo(base.primaries(), PrimaryStatus::shard),
+                new NodeLoad(
+                        warm,
+                        new ListDelta<>(cold, coldGone).applyTo(base.load().coldCopies(), id -> id),
+                        processors,
+                        costs == null ? base.load().costs() : costs),
+                problems);
     }
 
     public static <T> Map<ShardId, T> byShard(List<T> values, Function<T, ShardId> shardOf) {
@@ -121,99 +150,22 @@ public final class StatusDelta {
         return new CheckpointId(checkpoint.term(), 0);
     }
 
-    private static <T> void writeChanges(
-            List<T> base, List<T> values, Function<T, ShardId> shardOf, BiConsumer<T, Encoder> writer, Encoder out) {
-        Map<ShardId, T> removed = byShard(base, shardOf);
-        List<T> changed = new ArrayList<>();
-        for (T value : values) {
-            if (!value.equals(removed.remove(shardOf.apply(value)))) changed.add(value);
+    private record ListDelta<T>(List<T> changed, List<ShardId> gone) {
+        static <T> ListDelta<T> between(List<T> base, List<T> values, Function<T, ShardId> shardOf) {
+            Map<ShardId, T> gone = byShard(base, shardOf);
+            List<T> changed = new ArrayList<>();
+            for (T value : values) {
+                if (!value.equals(gone.remove(shardOf.apply(value)))) changed.add(value);
+            }
+            return new ListDelta<>(changed, List.copyOf(gone.keySet()));
         }
-        out.list(changed, writer).list(removed.keySet(), ShardId::writeTo);
-    }
 
-    private static <T> List<T> readChanges(
-            List<T> base, Function<T, ShardId> shardOf, Function<Decoder, T> reader, Decoder in) {
-        List<T> changed = in.list(reader);
-        List<ShardId> removed = in.list(ShardId::readFrom);
-        if (changed.isEmpty() && removed.isEmpty()) return base;
-        Map<ShardId, T> values = byShard(base, shardOf);
-        values.putAll(byShard(changed, shardOf));
-        removed.forEach(values::remove);
-        return List.copyOf(values.values());
-    }
-
-    private static void write(NodeLoad base, NodeLoad load, Encoder out) {
-        out.flag(load.warm());
-        writeChanges(base.coldCopies(), load.coldCopies(), id -> id, ShardId::writeTo, out);
-        out.number(load.processors());
-        out.optional(
-                load.costs().equals(base.costs()) ? null : load.costs(),
-                (costs, _) -> out.list(costs.entrySet(), (cost, _) -> {
-                    cost.getKey().writeTo(out);
-                    out.number(cost.getValue().searchMillicores())
-                            .number(cost.getValue().writesPerMinute());
-                }));
-    }
-
-    private static NodeLoad readLoad(NodeLoad base, Decoder in) {
-        return new NodeLoad(
-                in.flag(),
-                readChanges(base.coldCopies(), id -> id, ShardId::readFrom, in),
-                in.count(),
-                in.flag() ? readCosts(in) : base.costs());
-    }
-
-    private static Map<ShardId, ShardCost> readCosts(Decoder in) {
-        Map<ShardId, ShardCost> costs = new LinkedHashMap<>();
-        for (int left = in.count(); left > 0; left--)
-            costs.put(ShardId.readFrom(in), new ShardCost(in.number(), in.number()));
-        return costs;
-    }
-
-    private static void write(CopyStatus copy, Encoder out) {
-        copy.shard().writeTo(out);
-        copy.applied().writeTo(out);
-        copy.latest().writeTo(out);
-        out.flag(copy.following())
-                .number(copy.lagMillis())
-                .number(copy.proofAgeMillis() + 1)
-                .number(copy.sizeBytes())
-                .number(copy.bytesBehind());
-        out.number(copy.bytesFetched()).number(copy.progress()).optionalString(copy.failure());
-    }
-
-    private static CopyStatus readCopy(Decoder in) {
-        return new CopyStatus(
-                ShardId.readFrom(in),
-                CheckpointId.readFrom(in),
-                CheckpointId.readFrom(in),
-                in.flag(),
-                in.number(),
-                in.number() - 1,
-                in.number(),
-                in.number(),
-                in.number(),
-                in.number(),
-                in.optionalString());
-    }
-
-    private static void write(PrimaryStatus primary, Encoder out) {
-        primary.shard().writeTo(out);
-        out.number(primary.state().ordinal()).number(primary.term());
-        primary.published().writeTo(out);
-        out.number(primary.mergesInFlight()).flag(primary.backlog()).flag(primary.refusesWrites());
-        out.list(primary.agesMillis(), (age, _) -> out.number(age));
-    }
-
-    private static PrimaryStatus readPrimary(Decoder in) {
-        return new PrimaryStatus(
-                ShardId.readFrom(in),
-                in.choice(PrimaryState.values()),
-                in.number(),
-                CheckpointId.readFrom(in),
-                in.count(),
-                in.flag(),
-                in.flag(),
-                in.list(Decoder::number));
+        List<T> applyTo(List<T> base, Function<T, ShardId> shardOf) {
+            if (changed.isEmpty() && gone.isEmpty()) return base;
+            Map<ShardId, T> values = byShard(base, shardOf);
+            values.putAll(byShard(changed, shardOf));
+            gone.forEach(values::remove);
+            return List.copyOf(values.values());
+        }
     }
 }

@@ -40,38 +40,68 @@ record HeartbeatResponse(
         NodeStatus status,
         boolean hasReadRoll) {
 
+    /** As it is sent: with its status as a difference from the last response that the caller has. */
+    private record Sent(
+            Opening opening,
+            int highestLevel,
+            LayoutVersion layout,
+            long follows,
+            long highestEpoch,
+            boolean led,
+            boolean backs,
+            boolean outside,
+            boolean leaving,
+            List<String> unreachable,
+            StatusDelta status,
+            boolean hasReadRoll) {}
+
+    /** It names the process only if the caller has no earlier response. The flag for that comes before the number. */
+    record Opening(long number, @Nullable Registration process) {
+        static Opening readFrom(Decoder in) {
+            boolean hasBase = in.flag();
+            return new Opening(in.number(), hasBase ? null : Records.read(in, Registration.class));
+        }
+
+        void writeTo(Encoder out) {
+            out.flag(process == null).number(number);
+            if (process != null) Records.write(process, out);
+        }
+    }
+
     static HeartbeatResponse fromBytes(byte[] bytes, @Nullable HeartbeatResponse known) {
-        Decoder in = Decoder.message(bytes);
-        HeartbeatResponse base = in.flag() ? Objects.requireNonNull(known) : null;
+        Sent sent = Records.fromBytes(bytes, Sent.class);
+        Registration process = sent.opening.process;
+        NodeStatus base = process == null ? Objects.requireNonNull(known).status : StatusDelta.NOTHING;
         return new HeartbeatResponse(
-                in.number(),
-                base == null ? Records.read(in, Registration.class) : base.process,
-                in.count(),
-                Records.read(in, LayoutVersion.class),
-                in.number(),
-                in.number(),
-                in.flag(),
-                in.flag(),
-                in.flag(),
-                in.flag(),
-                in.strings(),
-                StatusDelta.read(base == null ? StatusDelta.NOTHING : base.status, in),
-                in.flag());
+                sent.opening.number,
+                process == null ? Objects.requireNonNull(known).process : process,
+                sent.highestLevel,
+                sent.layout,
+                sent.follows,
+                sent.highestEpoch,
+                sent.led,
+                sent.backs,
+                sent.outside,
+                sent.leaving,
+                sent.unreachable,
+                sent.status.applyTo(base),
+                sent.hasReadRoll);
     }
 
     byte[] toBytes(@Nullable HeartbeatResponse base) {
-        Encoder out = Encoder.message().flag(base != null).number(number);
-        if (base == null) Records.write(process, out);
-        Records.write(layout, out.number(highestLevel));
-        out.number(follows)
-                .number(highestEpoch)
-                .flag(led)
-                .flag(backs)
-                .flag(outside)
-                .flag(leaving)
-                .strings(unreachable);
-        StatusDelta.write(base == null ? StatusDelta.NOTHING : base.status, status, out);
-        return out.flag(hasReadRoll).toBytes();
+        return Records.toBytes(new Sent(
+                new Opening(number, base == null ? process : null),
+                highestLevel,
+                layout,
+                follows,
+                highestEpoch,
+                led,
+                backs,
+                outside,
+                leaving,
+                unreachable,
+                StatusDelta.between(base == null ? StatusDelta.NOTHING : base.status, status),
+                hasReadRoll));
     }
 
     /** Whether it comes from that entry's process, or from a restart of it that has forgotten no controller. */

@@ -1,6 +1,5 @@
 package io.sluice.replication;
 
-import io.sluice.binary.Encoder;
 import io.sluice.blob.Priority;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
@@ -17,6 +16,7 @@ import io.sluice.replication.publish.WriterFigures;
 import io.sluice.replication.takeover.Seals;
 import io.sluice.replication.takeover.Takeover;
 import io.sluice.replication.takeover.Witnesses;
+import io.sluice.schema.OneField;
 import io.sluice.schema.Records;
 import java.util.HashSet;
 import java.util.List;
@@ -60,9 +60,7 @@ public final class Replication {
                         Messages.WRITER_ID,
                         (_, _) -> node.fibers().supply(() -> {
                             Writer running = runningWriter();
-                            return new Encoder()
-                                    .string(running == null ? "" : running.id())
-                                    .toBytes();
+                            return OneField.of(running == null ? "" : running.id());
                         }));
         node.transport()
                 .register(
@@ -81,9 +79,7 @@ public final class Replication {
                         Messages.FAREWELL,
                         (from, _) -> node.fibers().supply(() -> {
                             Writer running = runningWriter();
-                            return new Encoder()
-                                    .flag(running == null || PlannedStops.accept(node, running, from))
-                                    .toBytes();
+                            return OneField.of(running == null || PlannedStops.accept(node, running, from));
                         }));
         new PrimaryTermRequests(node, shard -> {
                     Writer running = runningWriter();

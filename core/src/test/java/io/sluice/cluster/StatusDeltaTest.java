@@ -2,8 +2,6 @@ package io.sluice.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.cluster.NodeStatus.CopyStatus;
 import io.sluice.cluster.NodeStatus.PrimaryState;
 import io.sluice.cluster.NodeStatus.PrimaryStatus;
@@ -11,6 +9,7 @@ import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.load.NodeLoad;
 import io.sluice.load.ShardCost;
+import io.sluice.schema.Records;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -21,9 +20,11 @@ class StatusDeltaTest {
     void aStatusIsRebuiltFromAnyEarlierOne() {
         NodeStatus before = status(100, 1, false);
         NodeStatus after = status(60, 2, false);
-        assertThat(StatusDelta.read(before, new Decoder(difference(before, after))))
+        assertThat(Records.fromBytes(difference(before, after), StatusDelta.class)
+                        .applyTo(before))
                 .isEqualTo(after);
-        assertThat(StatusDelta.read(StatusDelta.NOTHING, new Decoder(difference(StatusDelta.NOTHING, after))))
+        assertThat(Records.fromBytes(difference(StatusDelta.NOTHING, after), StatusDelta.class)
+                        .applyTo(StatusDelta.NOTHING))
                 .isEqualTo(after);
     }
 
@@ -35,9 +36,7 @@ class StatusDeltaTest {
     }
 
     private static byte[] difference(NodeStatus before, NodeStatus after) {
-        Encoder out = new Encoder();
-        StatusDelta.write(before, after, out);
-        return out.toBytes();
+        return Records.toBytes(StatusDelta.between(before, after));
     }
 
     private static NodeStatus status(int shards, long refresh, boolean serving) {

@@ -1,7 +1,5 @@
 package io.sluice.node;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.binary.Formats;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterAdmin;
@@ -10,6 +8,7 @@ import io.sluice.cluster.NodeStatus;
 import io.sluice.cluster.StatusDelta;
 import io.sluice.membership.ClusterMember;
 import io.sluice.membership.OperatorOrder;
+import io.sluice.schema.Records;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
 import java.util.List;
@@ -34,11 +33,8 @@ final class NodeAdmin implements ClusterAdmin {
         this.transport = transport;
         transport.register(
                 STATUS,
-                (_, _) -> CompletableFuture.supplyAsync(() -> {
-                    Encoder out = new Encoder();
-                    StatusDelta.write(StatusDelta.NOTHING, status.get(), out);
-                    return out.toBytes();
-                }));
+                (_, _) -> CompletableFuture.supplyAsync(
+                        () -> Records.toBytes(StatusDelta.between(StatusDelta.NOTHING, status.get()))));
     }
 
     @Override
@@ -48,8 +44,8 @@ final class NodeAdmin implements ClusterAdmin {
                 Stream.concat(Stream.of(cluster.localNode()), alive).distinct().toList();
         return Broadcast.call(transport, asked, STATUS, new byte[0]).thenApplyAsync(replies -> {
             SortedMap<String, NodeStatus> answers = new TreeMap<>();
-            replies.forEach(
-                    (node, reply) -> answers.put(node, StatusDelta.read(StatusDelta.NOTHING, new Decoder(reply))));
+            replies.forEach((node, reply) -> answers.put(
+                    node, Records.fromBytes(reply, StatusDelta.class).applyTo(StatusDelta.NOTHING)));
             return new ClusterStatus(layoutAsHeard(), answers);
         });
     }

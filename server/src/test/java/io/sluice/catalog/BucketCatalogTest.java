@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.AtFeatureLevel;
+import io.sluice.binary.Formats;
 import io.sluice.blob.Bucket;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Keys;
@@ -313,6 +315,22 @@ final class BucketCatalogTest {
         SharedCatalog writer = share(world, "writer", all);
         assertThat(world.runUntil(writer.update(create("new"))::isDone, 5_000)).isTrue();
         assertThat(writer.spreadNames()).isCompleted();
+    }
+
+    @Test
+    @AtFeatureLevel(2)
+    void aNodeThatKnowsOfARaisedLevelConfirmsTheChangeOfOneThatDoesNot() {
+        World world = new World(1);
+        var all = new SharedCatalog.Audience(List.of("reader", "writer"), List.of());
+        share(world, "reader", all);
+        SharedCatalog writer = share(world, "writer", all);
+        handlers.computeIfPresent("reader catalog.changed", (_, sound) -> (from, request) -> {
+            Formats.learnOfLevel(3);
+            return sound.handle(from, request);
+        });
+        CompletableFuture<CatalogService.Change> change = writer.update(create("new"));
+        world.runFor(2_000);
+        assertThat(change).isCompletedWithValueMatching(CatalogService.Change::acknowledged);
     }
 
     @Test

@@ -1,7 +1,6 @@
 package io.sluice.replication.cleanup;
 
 import io.sluice.binary.CorruptDataException;
-import io.sluice.binary.Decoder;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Deletions;
 import io.sluice.blob.PeriodicSteps;
@@ -19,6 +18,7 @@ import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.takeover.Seals;
 import io.sluice.replication.takeover.TermExpiry;
 import io.sluice.runtime.Fibers;
+import io.sluice.schema.OneField;
 import io.sluice.snapshot.Pins;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -147,7 +147,7 @@ public final class Janitor {
             CompletableFuture<byte[]> reply = Objects.requireNonNull(asked.get(Keys.nodeOf(writer)));
             node.fibers().waitFor(reply, Fibers.FOREVER);
             if (reply.isCompletedExceptionally()
-                    || !new Decoder(reply.join()).string().equals(writer)) dead.add(writer);
+                    || !OneField.string(reply.join()).equals(writer)) dead.add(writer);
         }
         return dead;
     }

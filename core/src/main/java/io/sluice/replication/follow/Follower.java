@@ -1,20 +1,20 @@
 package io.sluice.replication.follow;
 
 import io.sluice.binary.CorruptDataException;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
-import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.Acknowledged;
+import io.sluice.replication.message.AwaitVisible;
 import io.sluice.replication.message.CopyReport;
 import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Moment;
 import io.sluice.runtime.Signal;
+import io.sluice.schema.OneField;
+import io.sluice.schema.Records;
 import io.sluice.transport.Transport;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -80,20 +80,15 @@ public final class Follower {
         handle(Messages.AWAIT_VISIBLE, request -> {
             // The writer takes this answer for that of every process with the name.
             if (node.cluster().mayHaveTwin()) return askAgainSoon();
-            Decoder in = new Decoder(request);
-            Copy copy = copies.get(ShardId.readFrom(in));
+            AwaitVisible asked = Records.fromBytes(request, AwaitVisible.class);
+            Copy copy = copies.get(asked.shard());
             // A copy that opens later starts from a later read of the head.
-            boolean done =
-                    copy == null || copy.awaitVisible(CheckpointId.readFrom(in), Messages.TIMEOUT.toMillis() / 2);
+            boolean done = copy == null || copy.awaitVisible(asked.checkpoint(), Messages.TIMEOUT.toMillis() / 2);
             // The search that follows the refresh would be refused, and the next proof is on its way.
             if (copy != null && copy.awaitsProofInOwnName()) return askAgainSoon();
-            return new Encoder().flag(done).toBytes();
+            return OneField.of(done);
         });
-        handle(
-                Messages.HAS_STOPPED,
-                _ -> new Encoder()
-                        .flag(stopped && !node.cluster().mayHaveTwin())
-                        .toBytes());
+        handle(Messages.HAS_STOPPED, _ -> OneField.of(stopped && !node.cluster().mayHaveTwin()));
         node.fibers().start(this::scheduleReads);
         node.fibers().start(logWatch::run);
     }
@@ -101,7 +96,7 @@ public final class Follower {
     /** The writer repeats its call at once. */
     private byte[] askAgainSoon() {
         node.fibers().sleep(TWIN_POLL_MILLIS);
-        return new Encoder().flag(false).toBytes();
+        return OneField.of(false);
     }
 
     /** Stops serving for good, and gives its writers a few seconds to take note. */
@@ -122,7 +117,7 @@ public final class Follower {
             CompletableFuture<byte[]> reply =
                     node.transport().call(writerNode, Messages.FAREWELL, Messages.EMPTY, Messages.TIMEOUT);
             node.fibers().waitFor(reply, deadline - node.now());
-            if (reply.state() != Future.State.SUCCESS || new Decoder(reply.join()).flag()) return;
+            if (reply.state() != Future.State.SUCCESS || OneField.flag(reply.join())) return;
         }
     }
 

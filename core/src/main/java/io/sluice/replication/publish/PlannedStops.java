@@ -1,8 +1,8 @@
 package io.sluice.replication.publish;
 
-import io.sluice.binary.Decoder;
 import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.schema.OneField;
 import java.util.List;
 
 /**
@@ -30,7 +30,7 @@ public final class PlannedStops {
                 .toList();
         byte[] reply = node.fibers()
                 .await(node.transport().call(stopping, Messages.HAS_STOPPED, Messages.EMPTY, Messages.TIMEOUT));
-        if (new Decoder(reply).flag()) excuses.forEach(Runnable::run);
+        if (OneField.flag(reply)) excuses.forEach(Runnable::run);
         return true;
     }
 }

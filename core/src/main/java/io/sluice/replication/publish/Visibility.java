@@ -1,11 +1,12 @@
 package io.sluice.replication.publish;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
+import io.sluice.replication.message.AwaitVisible;
 import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.schema.OneField;
+import io.sluice.schema.Records;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -35,13 +36,11 @@ final class Visibility {
     /** For the last published checkpoint. All its waiters share one round of calls. */
     CompletableFuture<Void> everywhere() {
         if (everywhere == null) {
-            Encoder request = new Encoder();
-            shard.writeTo(request);
-            checkpoint.writeTo(request);
+            byte[] request = Records.toBytes(new AwaitVisible(shard, checkpoint));
             // By then any proof of an earlier checkpoint has run out, so a silent copy either has this one or refuses.
             long deadline = publishedAt + TrackedCopies.PROOF_LIFETIME_MILLIS;
             everywhere = CompletableFuture.allOf(trackedCopies.followers().stream()
-                    .map(copy -> node.fibers().run(() -> awaitCopy(copy, request.toBytes(), deadline)))
+                    .map(copy -> node.fibers().run(() -> awaitCopy(copy, request, deadline)))
                     .toArray(CompletableFuture<?>[]::new));
         }
         return everywhere;
@@ -53,7 +52,7 @@ final class Visibility {
                     node.transport().call(copy, Messages.AWAIT_VISIBLE, request, Messages.TIMEOUT);
             if (!node.fibers().waitFor(reply, deadline - node.now())) return;
             if (reply.isCompletedExceptionally()) node.fibers().sleep(RETRY_MILLIS);
-            else if (new Decoder(reply.join()).flag()) return;
+            else if (OneField.flag(reply.join())) return;
         }
     }
 }
