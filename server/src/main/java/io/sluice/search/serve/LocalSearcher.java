@@ -382,6 +382,6 @@ public final class LocalSearcher implements ShardSearcher {
     }
 
     public void closeAllViews() {
-        held.closeExpired(_ -> false);
+        held.close();
     }
 }
