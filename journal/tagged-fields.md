@@ -45,7 +45,12 @@ The choice was made from the constraint, and the prototype was written while (b)
 
 - **Refusing was not enough.** A refused field first raised the same exception as a bad checksum, and Sluice mends what is damaged. A node would have overwritten a newer head, and begun a history again. `NewerFieldsTest` showed both, and the refusal now has a type of its own.
 - **A damaged seal is recognized by comparing it with a sound one,** and the code made those for version 4 and the current version. At level 3 that would have left out version 5, which every upgraded bucket has. It now makes one for each version.
+- **Not every encoder writes a message.** Converting the one-value messages by pattern also caught a fingerprint of the live nodes, which then depended on the level that each node knew. While a raise spread, a node that had heard of it would not confirm the changes of one that had not. The rolling upgrade passed with this bug, and reading found it.
 - **A declaration is easy to edit by accident.** Swapping two components used to break the build or nothing, and now changes the format. So the manual lists each schema, and a test compares the records with that.
+
+## What stays as it was
+
+Logs, segments, and the messages of writes and searches keep their encodings. So do the roll, the greeting, scroll ids, and the list of sources in a job's order, which still asks whether bytes remain in order to read those of 0.4.0. A history's gap still tells a lost list from a lost slot by its text, since level 2 needs that text and operators are shown it. The setting `corrected` stays a setting, as `index.version.created` is in OpenSearch.
 
 ## Dropping feature level 1
 

@@ -100,7 +100,7 @@ class LoadIT {
                 .containsExactlyInAnyOrder("1", "100");
     }
 
-    /** With the option, a load sends what it does for any export at feature level 1. */
+    /** With the option, a load sends no versions. */
     @ParameterizedTest
     @ValueSource(strings = {"--parallel=1", "--keep-existing"})
     void anExportYieldsToWhatALoadStoredWithoutVersions(String option) throws IOException {

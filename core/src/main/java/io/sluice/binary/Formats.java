@@ -40,11 +40,6 @@ public final class Formats {
         return WRITTEN.get();
     }
 
-    /** Whether no node of 0.4.0 can be a member any more. What writes an object asks its {@link Encoder}, whose answer cannot change. */
-    public static boolean atLevelTwo() {
-        return written() >= OLDEST_WRITTEN;
-    }
-
     /** Whether every member has that feature level. What writes an object asks its {@link Encoder}, whose answer cannot change. */
     public static boolean atLevel(int level) {
         return knownLevel() >= level;

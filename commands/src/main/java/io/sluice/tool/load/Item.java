@@ -39,10 +39,6 @@ record Item(
         return new Item(line, id, idKind, key, version, yields, replacesLoaded, leastVersion, origin, source);
     }
 
-    Item withLowestVersion() {
-        return new Item(line, id, idKind, routing, LOWEST_VERSION, false, replacesLoaded, leastVersion, origin, source);
-    }
-
     Item withVersionAtLeast(long least) {
         return new Item(
                 line,

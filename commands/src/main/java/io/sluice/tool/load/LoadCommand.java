@@ -63,6 +63,9 @@ public final class LoadCommand implements Callable<Integer> {
 
     private final Misreadings misreadings = new Misreadings();
 
+    /** Whether a line has kept its exported version, and so yields to what the index has. */
+    private boolean hasExportedHits;
+
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         require(
@@ -77,12 +80,14 @@ public final class LoadCommand implements Callable<Integer> {
             JsonNode mappedBefore = mappings(connection);
             try (progress) {
                 FieldTypeOrder newFields = new FieldTypeOrder(UnmappedTargets.filledBy(mappedBefore));
-                ExportedVersions versions = new ExportedVersions(connection, progress);
+
                 TriesInDoubt doubts = new TriesInDoubt(progress::report);
                 BulkSender sender = new BulkSender(new Tries(connection, patience), index, patience, tally, doubts);
-                load(in, sender, new Destination(connection, sender), newFields, versions, progress);
+                load(in, sender, new Destination(connection, sender), newFields, progress);
                 doubts.awaitAll();
-                versions.explainSkips(tally);
+                if (hasExportedHits && tally.skipped.sum() > 0)
+                    progress.report(
+                            "ids that the index already had were left as they were. --no-keep-existing replaces them");
             } finally {
                 System.out.println(tally.summary());
             }
@@ -103,12 +108,7 @@ public final class LoadCommand implements Callable<Integer> {
     }
 
     private void load(
-            FileInputStream in,
-            BulkSender sender,
-            Destination destination,
-            FieldTypeOrder newFields,
-            ExportedVersions versions,
-            Progress progress)
+            FileInputStream in, BulkSender sender, Destination destination, FieldTypeOrder newFields, Progress progress)
             throws IOException, InterruptedException, ExecutionException {
         long size = !file.equals("-") && Files.isRegularFile(Path.of(file))
                 ? in.getChannel().size()
@@ -124,7 +124,10 @@ public final class LoadCommand implements Callable<Integer> {
             long dueNanos = System.nanoTime();
             for (Lines.Line line; (line = lines.next()) != null; ) {
                 ItemParser.Parsed parsed = parse(line, sender.tally());
-                if (parsed != null) deal(versions.adapt(parsed.item()), parsed.source(), newFields, lanes);
+                if (parsed != null) {
+                    hasExportedHits |= parsed.item().yields();
+                    deal(parsed.item(), parsed.source(), newFields, lanes);
+                }
                 if (rate > 0) dueNanos = pace(dueNanos);
                 if (line.number() % bulk == 0)
                     progress.show(size == 0 ? 0 : in.getChannel().position(), size, sender.tally()::summary);

@@ -1,8 +1,6 @@
 package io.sluice.job.branch;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
@@ -28,6 +26,7 @@ import io.sluice.job.Overtaking;
 import io.sluice.json.Json;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
+import io.sluice.schema.OneField;
 import io.sluice.snapshot.Branches;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -160,7 +159,7 @@ public record BranchJob(
     }
 
     private static List<String> tries(JobRun run) {
-        return run.checkpoint().length == 0 ? List.of() : new Decoder(run.checkpoint()).strings();
+        return run.checkpoint().length == 0 ? List.of() : OneField.strings(run.checkpoint());
     }
 
     private void create(BranchOrder order, JobRun run, Overtaking overtaking, ObjectNode response) {
@@ -169,9 +168,8 @@ public record BranchJob(
         if (source == null) throw SluiceException.indexNotFound(order.sourceName());
         Names.checkNewIndex(latest, order.target());
         String uuid = Uuids.next(RANDOM);
-        byte[] state = new Encoder()
-                .strings(Stream.concat(tries(run).stream(), Stream.of(uuid)).toList())
-                .toBytes();
+        byte[] state =
+                OneField.of(Stream.concat(tries(run).stream(), Stream.of(uuid)).toList());
         run.save(new JobRecord.Progress(state, status("preparing", 0, order.shards()), 0, JobState.PREPARING));
         var offshoot = new Branches.Offshoot(order.target(), uuid, copy -> {
             IndexMetadata index = order.shape(copy);

@@ -2,7 +2,6 @@ package io.sluice.job.branch;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
@@ -11,6 +10,7 @@ import io.sluice.indices.metadata.Bodies;
 import io.sluice.indices.metadata.IndexSettings;
 import io.sluice.indices.metadata.Setting;
 import io.sluice.json.Json;
+import io.sluice.schema.Records;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,23 +49,12 @@ record BranchOrder(
                 : "rewind [" + sourceName + "] to " + Instants.print(instantMillis) + " as [" + target + "]";
     }
 
-    /** No two jobs may have the same order. */
+    /** No two jobs may have the same order, so a nonce follows it. */
     byte[] toBytes(long nonce) {
-        return new Encoder()
-                .string(sourceName)
-                .string(sourceUuid)
-                .number(shards)
-                .string(target)
-                .optional(instantMillis, (millis, out) -> out.number(millis))
-                .bytes(Json.toBytes(body))
-                .fixedLong(nonce)
-                .toBytes();
+        return Records.write(this, Encoder.message()).fixedLong(nonce).toBytes();
     }
 
     static BranchOrder fromBytes(byte[] bytes) {
-        Decoder in = new Decoder(bytes);
-        return new BranchOrder(
-                in.string(), in.string(), in.count(), in.string(), in.optional(Decoder::number), (ObjectNode)
-                        Json.parse(in.bytes()));
+        return Records.fromBytes(bytes, BranchOrder.class);
     }
 }

@@ -1,10 +1,12 @@
 package io.sluice.job.byquery;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.job.JobState;
+import io.sluice.schema.Appended;
+import io.sluice.schema.Fixed64;
+import io.sluice.schema.Records;
+import io.sluice.schema.Tag;
 import io.sluice.write.JobCounts;
 import java.util.HexFormat;
 import java.util.List;
@@ -86,48 +88,68 @@ final class JobProgress {
         return HexFormat.of().toHexDigits(listing) + "-" + number;
     }
 
+    /** As a job's record has it. What feature level 1 stored ends with the placements. */
+    private record Saved(
+            JobState state,
+            @Fixed64 long listing,
+            List<Long> partSizes,
+            long total,
+            long done,
+            JobCounts unwritten,
+            boolean cancelled,
+            boolean createdAnIndex,
+            long retries,
+            long throttledMillis,
+            Map<ShardId, JobCounts> shards,
+            Map<String, String> destinations,
+            Placements.Saved placements,
+            @Tag(1) @Appended RunnerLosses.Saved losses,
+            @Tag(2) @Appended Map<String, String> heirs,
+            @Tag(3) @Appended Map<String, String> newSuccessors,
+            @Tag(4) @Appended List<String> outdated) {}
+
     static JobProgress decode(byte[] state) {
         JobProgress progress = new JobProgress();
         if (state.length == 0) return progress;
-        Decoder in = new Decoder(state);
-        progress.state = in.choice(JobState.values());
-        progress.listing = in.fixedLong();
-        progress.partSizes = in.list(Decoder::number);
-        progress.total = in.number();
-        progress.done = in.number();
-        progress.unwritten = JobCounts.readFrom(in);
-        progress.cancelled = in.flag();
-        progress.createdAnIndex = in.flag();
-        progress.retries = in.number();
-        progress.throttledMillis = in.number();
-        for (int left = in.count(); left > 0; left--) progress.shards.put(ShardId.readFrom(in), JobCounts.readFrom(in));
-        for (int left = in.count(); left > 0; left--) progress.destinations.uuids.put(in.string(), in.string());
-        progress.placements.readFrom(in);
-        // What feature level 1 stored ends here.
-        if (in.remaining() > 0) progress.losses.readFrom(in);
-        for (var uuids : List.of(progress.heirs, progress.newSuccessors)) {
-            for (int left = in.remaining() > 0 ? in.count() : 0; left > 0; left--) uuids.put(in.string(), in.string());
-        }
-        if (in.remaining() > 0) progress.destinations.outdated.addAll(in.strings());
+        Saved saved = Records.fromStoredBytes(state, Saved.class);
+        progress.state = saved.state;
+        progress.listing = saved.listing;
+        progress.partSizes = saved.partSizes;
+        progress.total = saved.total;
+        progress.done = saved.done;
+        progress.unwritten = saved.unwritten;
+        progress.cancelled = saved.cancelled;
+        progress.createdAnIndex = saved.createdAnIndex;
+        progress.retries = saved.retries;
+        progress.throttledMillis = saved.throttledMillis;
+        progress.shards.putAll(saved.shards);
+        progress.destinations.uuids.putAll(saved.destinations);
+        progress.placements.restore(saved.placements);
+        progress.losses.restore(saved.losses);
+        progress.heirs.putAll(saved.heirs);
+        progress.newSuccessors.putAll(saved.newSuccessors);
+        progress.destinations.outdated.addAll(saved.outdated);
         return progress;
     }
 
     byte[] encode() {
-        Encoder out = new Encoder().number(state.ordinal()).fixedLong(listing);
-        unwritten.writeTo(
-                out.list(partSizes, (size, _) -> out.number(size)).number(total).number(done));
-        out.flag(cancelled).flag(createdAnIndex).number(retries).number(throttledMillis);
-        out.list(shards.entrySet(), (shard, _) -> {
-            shard.getKey().writeTo(out);
-            shard.getValue().writeTo(out);
-        });
-        out.list(
-                destinations.uuids.entrySet(),
-                (to, _) -> out.string(to.getKey()).string(to.getValue()));
-        placements.writeTo(out);
-        losses.writeTo(out);
-        for (var uuids : List.of(heirs, newSuccessors))
-            out.list(uuids.entrySet(), (heir, _) -> out.string(heir.getKey()).string(heir.getValue()));
-        return out.strings(List.copyOf(destinations.outdated)).toBytes();
+        return Records.toBytes(new Saved(
+                state,
+                listing,
+                partSizes,
+                total,
+                done,
+                unwritten,
+                cancelled,
+                createdAnIndex,
+                retries,
+                throttledMillis,
+                shards,
+                destinations.uuids,
+                placements.saved(),
+                losses.saved(),
+                heirs,
+                newSuccessors,
+                List.copyOf(destinations.outdated)));
     }
 }

@@ -1,13 +1,10 @@
 package io.sluice.job.byquery;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -51,16 +48,19 @@ final class Placements {
         first = position;
     }
 
-    void readFrom(Decoder in) {
-        first = in.number();
-        List<Optional<ShardId>> distinct = in.list(_ -> Optional.ofNullable(in.optional(ShardId::readFrom)));
-        shards.addAll(in.list(_ -> distinct.get(in.count())));
+    /** Each shard is listed once, and each position from the first has its place in that list. */
+    record Saved(long first, List<Optional<ShardId>> distinct, List<Integer> places) {}
+
+    void restore(Saved saved) {
+        first = saved.first;
+        saved.places.forEach(place -> shards.add(saved.distinct.get(place)));
     }
 
-    void writeTo(Encoder out) {
+    Saved saved() {
         Map<Optional<ShardId>, Integer> distinct = new LinkedHashMap<>();
-        shards.forEach(shard -> distinct.putIfAbsent(shard, distinct.size()));
-        out.number(first).list(distinct.keySet(), (shard, _) -> out.optional(shard.orElse(null), ShardId::writeTo));
-        out.list(shards, (shard, _) -> out.number(Objects.requireNonNull(distinct.get(shard))));
+        List<Integer> places = shards.stream()
+                .map(shard -> distinct.computeIfAbsent(shard, _ -> distinct.size()))
+                .toList();
+        return new Saved(first, List.copyOf(distinct.keySet()), places);
     }
 }

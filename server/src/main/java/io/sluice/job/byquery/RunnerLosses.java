@@ -1,7 +1,5 @@
 package io.sluice.job.byquery;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 
 /**
@@ -22,7 +20,7 @@ final class RunnerLosses {
     private static final long REACH = 3L * MatchListing.PART_MATCHES;
 
     /** The positions from {@code from} to before {@code to}. */
-    private record Span(long from, long to) {
+    record Span(long from, long to) {
         static final Span NONE = new Span(0, 0);
 
         boolean has(long position) {
@@ -81,14 +79,15 @@ final class RunnerLosses {
         if (mark.has(suspects.from())) suspects = new Span(suspects.from() + 1, suspects.to());
     }
 
-    void readFrom(Decoder in) {
-        mark = new Span(in.number(), in.number());
-        suspects = new Span(in.number(), in.number());
-        losses = in.count();
+    record Saved(Span mark, Span suspects, int losses) {}
+
+    void restore(Saved saved) {
+        mark = saved.mark;
+        suspects = saved.suspects;
+        losses = saved.losses;
     }
 
-    void writeTo(Encoder out) {
-        out.number(mark.from()).number(mark.to());
-        out.number(suspects.from()).number(suspects.to()).number(losses);
+    Saved saved() {
+        return new Saved(mark, suspects, losses);
     }
 }

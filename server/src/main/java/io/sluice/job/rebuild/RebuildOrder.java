@@ -1,8 +1,6 @@
 package io.sluice.job.rebuild;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.JobEntry;
@@ -20,6 +18,7 @@ import io.sluice.indices.metadata.Setting;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.analysis.Edition;
+import io.sluice.schema.Records;
 import io.sluice.write.FirstSeqNo;
 import io.sluice.write.Lineage;
 import io.sluice.write.rebuild.RebuildIndices;
@@ -49,15 +48,11 @@ public record RebuildOrder(
     }
 
     public static RebuildOrder decode(byte[] bytes) {
-        Decoder in = new Decoder(bytes);
-        return new RebuildOrder(
-                in.choice(Kind.values()), in.string(), in.string(), in.string(), in.string(), (ObjectNode)
-                        Json.parse(in.bytes()));
+        return Records.fromBytes(bytes, RebuildOrder.class);
     }
 
     public byte[] encode() {
-        Encoder out = new Encoder().number(kind.ordinal()).string(source).string(sourceUuid);
-        return out.string(target).string(targetUuid).bytes(Json.toBytes(body)).toBytes();
+        return Records.toBytes(this);
     }
 
     public String description() {

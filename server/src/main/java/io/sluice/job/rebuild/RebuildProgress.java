@@ -2,11 +2,10 @@ package io.sluice.job.rebuild;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.job.JobRecord;
 import io.sluice.job.JobState;
 import io.sluice.json.Json;
+import io.sluice.schema.Records;
 import io.sluice.write.message.FeedState;
 import java.util.Comparator;
 import java.util.List;
@@ -25,13 +24,13 @@ public record RebuildProgress(List<FeedState> feeds, boolean switched) {
     private static final String SWITCHED = "switched";
 
     static RebuildProgress decode(byte[] bytes) {
-        Decoder in = new Decoder(bytes);
-        return bytes.length == 0 ? NONE : new RebuildProgress(in.list(FeedState::readFrom), in.flag());
+
+        return bytes.length == 0 ? NONE : Records.fromStoredBytes(bytes, RebuildProgress.class);
     }
 
     JobRecord.Progress toSave(@Nullable String obstacle) {
         return new JobRecord.Progress(
-                new Encoder().list(feeds, FeedState::writeTo).flag(switched).toBytes(),
+                Records.toBytes(this),
                 status(obstacle),
                 0,
                 switched ? JobState.CLOSING : feeds.isEmpty() ? JobState.PREPARING : JobState.WORKING);

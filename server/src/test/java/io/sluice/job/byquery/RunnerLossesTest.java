@@ -3,8 +3,7 @@ package io.sluice.job.byquery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
+import io.sluice.schema.Records;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,12 +21,8 @@ class RunnerLossesTest {
     /** One runner, with rounds of its own sizes. It is lost while it computes on that match, or else while it waits after the last. */
     private void runnerIsLostAt(int match) {
         RunnerLosses losses = new RunnerLosses();
-        if (saved.length > 0) losses.readFrom(new Decoder(saved));
-        losses.watchFrom(0, () -> {
-            Encoder out = new Encoder();
-            losses.writeTo(out);
-            saved = out.toBytes();
-        });
+        if (saved.length > 0) losses.restore(Records.fromBytes(saved, RunnerLosses.Saved.class));
+        losses.watchFrom(0, () -> saved = Records.toBytes(losses.saved()));
         for (reached = 0; reached < MATCHES; reached++) {
             losses.enter(reached);
             if (reached == match) return;
