@@ -97,6 +97,7 @@ final class Node {
     private final TcpTransport transport;
     private final SharedCatalog catalog;
     private final ClusterMember cluster;
+    private final Primaries primaries;
     private final Replication replication;
     private final LagWatch lag;
     private final AdminEndpoints admin;
@@ -180,11 +181,13 @@ final class Node {
                 new Problems(
                         bucket.health(),
                         resources.room(),
+                        resources.headroom(),
                         diskWatchdog,
                         resources.segmentMemory(),
                         catalog,
                         schemas,
-                        this::lagReason));
+                        this::lagReason,
+                        this::shardsNearDocumentLimit));
         var self = new Registration(
                 options.name,
                 options.zone,
@@ -203,7 +206,7 @@ final class Node {
                 new NodeMemberHost(fibers, bucket, catalog, status));
         catalog.standOn(cluster.leases());
         catalog.suspectTwinWhile(cluster.leases()::mayHaveStrays);
-        Primaries primaries = new Primaries(catalog, schemas, cluster, transport, Scheduler.system(), ledger);
+        primaries = new Primaries(catalog, schemas, cluster, transport, Scheduler.system(), ledger);
         LuceneHost host = new LuceneHost(disk, resources, catalog, primaries, this::onDamage);
         NodeContext context = new NodeContext(
                 fibers,
@@ -372,6 +375,10 @@ final class Node {
                 layout.nodes().keySet().stream().collect(Collectors.partitioningBy(layout::isAlive));
         return new SharedCatalog.Audience(
                 byAlive.getOrDefault(true, List.of()), byAlive.getOrDefault(false, List.of()));
+    }
+
+    private Map<ShardId, Long> shardsNearDocumentLimit() {
+        return primaries.nearDocumentLimit();
     }
 
     private @Nullable String lagReason() {

@@ -7,8 +7,10 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.NodeStatus.Problem;
 import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
+import io.sluice.index.folder.DiskHeadroom;
 import io.sluice.index.folder.DiskRoom;
 import io.sluice.index.reader.SegmentMemory;
+import io.sluice.index.writer.DocumentLimit;
 import io.sluice.mapping.Schemas;
 import io.sluice.replication.Replication;
 import io.sluice.shard.Freshness;
@@ -26,11 +28,13 @@ import org.jspecify.annotations.Nullable;
 record Problems(
         StoreHealth store,
         DiskRoom room,
+        DiskHeadroom headroom,
         DiskWatchdog diskWatchdog,
         SegmentMemory segments,
         CatalogService catalogs,
         Schemas schemas,
-        Supplier<@Nullable String> lag) {
+        Supplier<@Nullable String> lag,
+        Supplier<Map<ShardId, Long>> nearDocumentLimit) {
     /** Cleanup alone needs the others. */
     private static final Set<StoreRequest.Verb> FOR_FILES =
             EnumSet.of(StoreRequest.Verb.GET, StoreRequest.Verb.PUT, StoreRequest.Verb.UPLOAD);
@@ -59,6 +63,17 @@ record Problems(
         if (writeRefusal != null) problems.add(new Problem(writeRefusal, false, false));
         String hung = diskWatchdog.problem();
         if (hung != null) problems.add(Problem.hungDisk(hung));
+        String filling = headroom.problem();
+        if (filling != null) problems.add(new Problem(filling, false, false));
+        nearDocumentLimit.get().forEach((shard, docs) -> {
+            String name = namesOf(List.of(shard));
+            if (!name.isEmpty())
+                problems.add(new Problem(
+                        "%s has %,d documents, counting nested objects and deleted documents, and takes none past %,d. Split the index"
+                                .formatted(name, docs, DocumentLimit.forWrites()),
+                        false,
+                        false));
+        });
         String noRoom = room.problem();
         if (noRoom != null) problems.add(new Problem(noRoom, false, false));
         String noHeap = segments.problem();

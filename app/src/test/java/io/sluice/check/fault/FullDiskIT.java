@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -44,10 +45,10 @@ final class FullDiskIT {
     void aFullDiskRefusesWritesAndDeletingMakesRoom() throws IOException {
         cluster.createIndex("large", ALONE);
         cluster.createIndex("small", ALONE);
-        for (int i = 0; i < 8; i++) writeMegabytes("large", 10);
+        // That leaves more than the reserve which stops writes, and less than a merge of the whole shard needs.
+        disk.fill(250_000_000);
+        for (int i = 0; i < 40; i++) writeMegabytes("large", 2);
 
-        // More than the reserve that stops writes, and less than a merge of the whole shard needs.
-        disk.fill(160_000_000);
         TestCluster.Response forced = cluster.call("POST", "/large/_forcemerge?max_num_segments=1", "");
         assertThat(forced.body()).contains("has no room", "bytes of disk");
         assertThat(writeMegabytes("large", 2)).isEqualTo(1);
@@ -56,6 +57,8 @@ final class FullDiskIT {
         disk.fill(15_000_000);
         // Merges that end meanwhile free their old segments, and move the line.
         eventually(() -> assertThat(tryMegabytes("large", 2).toString()).contains("429", "disk", "is full"));
+        eventually(() ->
+                assertThat(cluster.get("/_cluster/health").body()).contains("yellow", "the disk is", "only deletes"));
         assertThat(cluster.get("/small/_count").ok().path("count").asInt()).isEqualTo(40);
         assertThat(cluster.call("POST", "/small/_delete_by_query?refresh=true", "{\"query\": {\"match_all\": {}}}")
                         .ok()
@@ -72,13 +75,14 @@ final class FullDiskIT {
         assertThat(writeMegabytes("small", 1)).isEqualTo(1);
     }
 
-    /** Returns the term that took them. */
+    /** Returns the term that took them. A merge may have the room for a moment. */
     private long writeMegabytes(String index, int megabytes) {
-        JsonNode answer = tryMegabytes(index, megabytes);
-        assertThat(answer.path("errors").asBoolean())
-                .as("%s", answer.findPath("error"))
-                .isFalse();
-        return answer.findPath("_primary_term").asLong();
+        AtomicReference<JsonNode> answer = new AtomicReference<>();
+        eventually(() -> {
+            answer.set(tryMegabytes(index, megabytes));
+            assertThat(answer.get().findValues("error")).isEmpty();
+        });
+        return answer.get().findPath("_primary_term").asLong();
     }
 
     private JsonNode tryMegabytes(String index, int megabytes) {

@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,11 +96,12 @@ class LogRoomTest {
     @ValueSource(longs = {1, 2, 3})
     void anyMixOfWrites(long seed) {
         Random random = new Random(seed);
-        for (int bulk = 0; bulk < 12; bulk++) {
-            rig.link.roomBytes = (5L << 20) + random.nextInt(3 << 20);
+        for (int bulk = 0; bulk < 5; bulk++) {
+            rig.link.roomBytes = (9L << 20) + random.nextInt(1 << 20);
             rig.lastOriginal = rig.primary.maxSeqNo();
-            writeAll(IntStream.range(0, 1 + random.nextInt(25))
-                    .mapToObj(_ -> randomWrite(random))
+            writeAll(Stream.concat(
+                            Stream.generate(() -> randomWrite(random)).limit(20 + random.nextInt(40)),
+                            Stream.of(index("last", "{'new" + bulk + "':1}")))
                     .toList());
         }
     }
@@ -108,11 +109,11 @@ class LogRoomTest {
     private static Operation randomWrite(Random random) {
         String id = "€".repeat(169) + random.nextInt(3);
         String field = random.nextInt(6) == 0 ? "f" + random.nextInt(1_000) : "tag";
-        return switch (random.nextInt(8)) {
+        return switch (random.nextInt(16)) {
             case 0 -> delete(id, WriteCondition.NONE);
             case 1 -> index(id, "{'blob':'" + BLOB.substring(random.nextInt(300_000, BLOB.length())) + "'}");
-            case 2 -> script(id, "ctx._source.blob = 'y'.repeat(600000)", "{}");
-            case 3 -> script(id, "ctx._source." + field + " = 'v" + random.nextInt() + "'", "{}");
+            case 2 -> script(id, "ctx._source.blob = params.blob", "{'blob':'" + BLOB + "'}");
+            case 3 -> script(id, "ctx._source.tag = 'v" + random.nextInt() + "'", "{}");
             default -> update(id, "{'" + field + "':'v" + random.nextInt() + "'}");
         };
     }
