@@ -47,7 +47,7 @@ A write past the limit gets a 400, as in OpenSearch, unless merges are about to 
 
 Lucene has no public way to ask for the limit that it enforces, and tests lower it. `DocumentLimit` reads it by reflection, so that the two cannot differ.
 
-**A shard that 0.5.0 took past the limit.** A replay that meets the limit now drops deleted documents and goes on. Those merges skip the wait for replicas, which hear of no merge before a term's first checkpoint. If the live documents alone pass the limit, no Lucene index can hold them. Health then says so, and the way out is a rewind or a snapshot.
+**A shard that 0.5.0 took past the limit.** A replay that meets the limit now drops deleted documents and goes on. Those merges skip the wait for replicas, which hear of no merge before a term's first checkpoint. If the live documents alone pass the limit, no Lucene index can hold them. Health then says so, and the way out is a snapshot or a new load.
 
 ## What it costs
 

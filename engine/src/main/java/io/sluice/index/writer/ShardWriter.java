@@ -158,7 +158,7 @@ public final class ShardWriter implements Closeable {
         throw captured
                 ? new IllegalArgumentException(limit)
                 : new CorruptDataException("its log does not fit, since " + limit
-                        + ". Rewind it to before those writes, or restore a snapshot");
+                        + ". Restore a snapshot, or load the documents into an index with more shards");
     }
 
     private boolean hasRoomFor(List<List<IndexableField>> block) {

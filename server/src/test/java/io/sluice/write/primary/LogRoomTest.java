@@ -28,6 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LogRoomTest {
     private static final String BLOB = "x".repeat(400_000);
 
+    private static final String LONG_ID = "€".repeat(169);
+
     private ShardRig rig;
 
     @BeforeEach
@@ -96,23 +98,24 @@ class LogRoomTest {
     @ValueSource(longs = {1, 2, 3})
     void anyMixOfWrites(long seed) {
         Random random = new Random(seed);
-        for (int bulk = 0; bulk < 5; bulk++) {
-            rig.link.roomBytes = (9L << 20) + random.nextInt(1 << 20);
+        for (int id = 0; id < 3; id++) rig.write(index(LONG_ID + id, "{'blob':'" + BLOB + "'}"));
+        for (int bulk = 0; bulk < 3; bulk++) {
+            rig.link.roomBytes = (6L << 20) + random.nextInt(1 << 20);
             rig.lastOriginal = rig.primary.maxSeqNo();
             writeAll(Stream.concat(
-                            Stream.generate(() -> randomWrite(random)).limit(20 + random.nextInt(40)),
+                            Stream.generate(() -> randomWrite(random)).limit(40 + random.nextInt(20)),
                             Stream.of(index("last", "{'new" + bulk + "':1}")))
                     .toList());
         }
     }
 
     private static Operation randomWrite(Random random) {
-        String id = "€".repeat(169) + random.nextInt(3);
+        String id = LONG_ID + random.nextInt(3);
         String field = random.nextInt(6) == 0 ? "f" + random.nextInt(1_000) : "tag";
-        return switch (random.nextInt(16)) {
+        return switch (random.nextInt(24)) {
             case 0 -> delete(id, WriteCondition.NONE);
             case 1 -> index(id, "{'blob':'" + BLOB.substring(random.nextInt(300_000, BLOB.length())) + "'}");
-            case 2 -> script(id, "ctx._source.blob = params.blob", "{'blob':'" + BLOB + "'}");
+            case 2 -> script(id, "ctx._source.blob += 'y'", "{}");
             case 3 -> script(id, "ctx._source.tag = 'v" + random.nextInt() + "'", "{}");
             default -> update(id, "{'" + field + "':'v" + random.nextInt() + "'}");
         };
