@@ -22,11 +22,6 @@ public interface ClusterView {
         return false;
     }
 
-    /** For how long it has had steady word that it is counted as alive, or -1. A node that is cut off gets no layout that says so. */
-    default long presentForMillis() {
-        return Long.MAX_VALUE;
-    }
-
     /** For how long this process has had its name to itself, or -1. Its copies serve only on proofs from within that time. */
     default long soleForMillis() {
         return Long.MAX_VALUE;

@@ -148,11 +148,6 @@ public final class ClusterMember implements ClusterView {
     }
 
     @Override
-    public long presentForMillis() {
-        return leases.presentForMillis();
-    }
-
-    @Override
     public long soleForMillis() {
         return leases.soleForMillis();
     }

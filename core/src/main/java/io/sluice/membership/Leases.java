@@ -24,7 +24,6 @@ public final class Leases implements SharedCatalog.Footing {
     private volatile @Nullable Moment namedAt;
     private volatile @Nullable Moment soleAt;
     private volatile long soleSince;
-    private volatile long presentSince;
     private volatile @Nullable Moment vouchedAt;
     private volatile boolean aliveWhenVouched;
     private volatile boolean wasVouchedFor;
@@ -34,7 +33,6 @@ public final class Leases implements SharedCatalog.Footing {
 
     Leases(MemberContext node) {
         this.node = node;
-        this.presentSince = node.now();
         this.level = node.settings().foundLevel();
     }
 
@@ -102,10 +100,6 @@ public final class Leases implements SharedCatalog.Footing {
         return last != null && last.alive() && isWithin(last.at(), MembershipTimes.NAME_LEASE);
     }
 
-    long presentForMillis() {
-        return isCountedAlive() ? node.now() - presentSince : -1;
-    }
-
     boolean isOutside() {
         Word last = word;
         return last == null || !last.named();
@@ -134,7 +128,6 @@ public final class Leases implements SharedCatalog.Footing {
 
     /** However briefly, so changes may have passed it by. */
     void onCountedOut() {
-        if (aliveWhenVouched) presentSince = node.now();
         aliveWhenVouched = false;
     }
 
@@ -167,9 +160,6 @@ public final class Leases implements SharedCatalog.Footing {
     private boolean note(Word next) {
         Word last = word;
         if (last != null && next.at().millis() < last.at().millis()) return false;
-        // It may have been counted out and in again while it had no word.
-        if (!next.alive() || (last != null && !isWithin(last.at(), MembershipTimes.NAME_LEASE)))
-            presentSince = node.now();
         if (next.isSole()) {
             // A process is let in again only once it has read that it is out, so a mere lapse hides no other.
             if ((last == null || !last.isSole()) && soleForMillis() < 0) soleSince = node.now();

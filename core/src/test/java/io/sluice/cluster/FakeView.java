@@ -12,7 +12,6 @@ public final class FakeView implements ClusterView {
     private volatile Layout layout = Layout.NONE;
     private volatile boolean unled;
     private volatile boolean twin;
-    private volatile LongSupplier presentFor = ClusterView.super::presentForMillis;
     private volatile LongSupplier soleFor = ClusterView.super::soleForMillis;
 
     public FakeView(String name) {
@@ -55,15 +54,6 @@ public final class FakeView implements ClusterView {
 
     public void setSoleFor(LongSupplier millis) {
         soleFor = millis;
-    }
-
-    public void setPresentFor(LongSupplier millis) {
-        presentFor = millis;
-    }
-
-    @Override
-    public long presentForMillis() {
-        return presentFor.getAsLong();
     }
 
     @Override

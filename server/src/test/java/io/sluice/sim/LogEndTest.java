@@ -60,12 +60,43 @@ final class LogEndTest {
         assertThat(writeInPlaceOfTheSeal(witness)).isCompletedExceptionally();
     }
 
-    /** A known issue: the write should fail. */
     @Test
-    void aWriterThatKnowsOfNoOtherNodeMissesALostSeal() {
+    void norDoesItForAWriterThatKnowsOfNoOtherNode() {
         writeOneSlotAmong(writer);
 
-        assertThat(writeInPlaceOfTheSeal(witness)).isCompleted();
+        assertThat(writeInPlaceOfTheSeal(witness)).isCompletedExceptionally();
+    }
+
+    @Test
+    void norInThePlaceOfTheFirstSlot() {
+        bucket.observe(promises);
+        layOut(0, writer);
+
+        assertThat(writeInPlaceOfTheSeal(witness, 0)).isCompletedExceptionally();
+    }
+
+    @Test
+    void norWhileTheTakeoversLinksToTheWitnessesAreRefused() {
+        SimNode successor = start("successor");
+        writeOneSlotAmong(writer, witness);
+        network.refuseCalls(successor.name(), witness.name());
+        network.refuseCalls(successor.name(), writer.name());
+        tell(successor, layout(1, successor, witness, writer));
+
+        assertThat(writeInPlaceOfTheSeal(successor)).isCompletedExceptionally();
+    }
+
+    @Test
+    void norForAWriterThatHasOutlivedItsWitness() {
+        writeOneSlotAmong(writer, witness);
+        network.cut(writer.name(), witness.name(), 60_000);
+        tell(
+                writer,
+                new Layout(
+                        1, 9, "", layout(0, writer).nodes(), layout(0, writer).shards()));
+        assertThat(write(7)).isCompleted();
+
+        assertThat(writeInPlaceOfTheSeal(witness, 2)).isCompletedExceptionally();
     }
 
     @Test
@@ -74,20 +105,15 @@ final class LogEndTest {
         writeOneSlotAmong(writer, witness);
         network.cut(successor.name(), witness.name(), 60_000);
         tell(successor, layout(1, successor, witness));
-        // So that the writer does not come upon its sealed head as a follower.
-        writer.storeFaults().refused = key -> key.endsWith("/head");
-        world.runFor(10_000);
-        writer.storeFaults().refused = _ -> false;
 
         assertThat(writeInPlaceOfTheSeal(successor)).isCompletedExceptionally();
     }
 
-    /** A known issue: the write should fail. */
     @Test
-    void aSuccessorThatKnowsOfNoWitnessLetsAWritePassALostSeal() {
+    void norDoesItForASuccessorThatKnowsOfNoWitness() {
         writeOneSlotAmong(writer, witness);
 
-        assertThat(writeInPlaceOfTheSeal(start("successor"))).isCompleted();
+        assertThat(writeInPlaceOfTheSeal(start("successor"))).isCompletedExceptionally();
     }
 
     private void writeOneSlotAmong(SimNode... nodes) {
@@ -98,9 +124,17 @@ final class LogEndTest {
     }
 
     private CompletableFuture<Long> writeInPlaceOfTheSeal(SimNode successor) {
+        return writeInPlaceOfTheSeal(successor, 1);
+    }
+
+    private CompletableFuture<Long> writeInPlaceOfTheSeal(SimNode successor, long slot) {
+        // So that the writer does not come upon its sealed head as a follower.
+        writer.storeFaults().refused = key -> key.endsWith("/head");
         layOut(1, successor);
         assertThat(successor.run().primaries).containsKey(SHARD);
-        String seal = lose("/log/1");
+        String seal = lose("/log/" + slot);
+        writer.storeFaults().refused =
+                key -> key.endsWith("/head") && !bucket.objects().containsKey(seal);
         CompletableFuture<Long> write = write(1);
         assertThat(bucket.objects()).containsKey(seal);
         return write;
@@ -159,6 +193,6 @@ final class LogEndTest {
         world.runUntil(
                 () -> nodes[0].run().primaries.containsKey(SHARD)
                         && nodes[0].run().primaries.get(SHARD).serving(),
-                3_000);
+                10_000);
     }
 }

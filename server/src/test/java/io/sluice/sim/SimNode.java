@@ -37,6 +37,7 @@ final class SimNode implements Machine {
     private final SimStore.Faults storeFaults = new SimStore.Faults();
     private SortedMap<ShardId, ModelStorage.Folder> disk = new TreeMap<>();
     private SortedMap<ShardId, ModelStorage.Folder> backup = new TreeMap<>();
+    private byte[] logLengths = new byte[0];
     private long diskFullUntil;
     boolean foldersFail;
     private long refreshMillis;
@@ -142,6 +143,11 @@ final class SimNode implements Machine {
         backup = new TreeMap<>();
         disk.forEach((shard, folder) -> backup.put(shard, folder.crowdedCopy()));
         disk = world.pick(List.of(disk, disk, older, new TreeMap<>()));
+        if (disk.isEmpty()) logLengths = new byte[0];
+        run = new Run();
+    }
+
+    void restartOnItsDisk() {
         run = new Run();
     }
 
@@ -199,6 +205,16 @@ final class SimNode implements Machine {
             ModelPrimary primary = new ModelPrimary(storages.get(shard), term, base, link);
             primaries.put(shard, primary);
             return primary;
+        }
+
+        @Override
+        public void saveLogLengths(byte[] notes) {
+            logLengths = notes;
+        }
+
+        @Override
+        public byte[] loadLogLengths() {
+            return logLengths;
         }
 
         @Override

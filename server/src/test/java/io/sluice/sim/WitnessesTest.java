@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store loses the last slot of a log, together with more than the writer's node. A node's zone is its name's letter. */
@@ -66,14 +67,67 @@ final class WitnessesTest {
         assertNoticed(slot, start("a2"));
     }
 
-    @Test
-    void aWitnessThatWasAwayDoesNotHideASlowOne() {
-        loseASlotThatOnlyASlowWitnessHeardOf(true);
+    /** The controller may not have counted the witness out yet. */
+    @ParameterizedTest
+    @CsvSource({"a2, false", "a2, true", "a1, true"})
+    void aWitnessThatRestartsInTimeIsHeard(String returning, boolean countedOut) {
+        SimNode writer = start("a1");
+        List<SimNode> crashed = List.of(writer, start("a2"), start("a3"));
+        SimNode successor = start("a4");
+        String slot = writeAndLose(writer);
+        for (SimNode node : crashed) {
+            node.run().fibers.kill();
+            if (countedOut || node.equals(writer)) countOut(node);
+            Runnable listen = network.refuseCalls(successor.name(), node.name());
+            if (node.name().equals(returning))
+                world.after(7_000, () -> {
+                    node.restartOnItsDisk();
+                    listen.run();
+                });
+        }
+        assign(successor, 1);
+        world.runFor(6_000);
+
+        assertThat(successor.run().replication.damagedShards().get(SHARD)).contains(slot + " is damaged");
     }
 
     @Test
-    void aWitnessThatOnlyTheWriterCouldNotReachDoesNotHideASlowOne() {
-        loseASlotThatOnlyASlowWitnessHeardOf(false);
+    void aRestartOfEveryNodeHoldsUpNoTakeover() {
+        SimNode writer = start("a1");
+        SimNode successor = start("a2");
+        start("a3");
+        bucket.observe(promises);
+        assign(writer, 0);
+        write(writer, 1_000);
+        for (SimNode node : nodes) {
+            node.run().fibers.kill();
+            node.restartOnItsDisk();
+        }
+        assign(successor, 1);
+
+        assertThat(successor.run().primaries).containsKey(SHARD);
+    }
+
+    @Test
+    void theLastNodeWritesNoHeadForEachSlotAndTrustsAWitnessThatReturns() {
+        SimNode writer = start("a1");
+        SimNode other = start("a2");
+        writer.setRefreshMillis(-1);
+        bucket.observe(promises);
+        assign(writer, 0);
+        kill(other);
+        assign(writer, 0);
+        write(writer, 1_000);
+        long heads = head().counter();
+        for (int i = 0; i < 5; i++) write(writer, 300);
+        assertThat(head().counter()).isEqualTo(heads);
+
+        other.restartOnItsDisk();
+        members.put("a2", new Layout.Member("a2", "a", "", "", true, false));
+        assign(writer, 0);
+        kill(writer);
+        assign(other, 1);
+        assertThat(other.run().primaries).containsKey(SHARD);
     }
 
     @Test
@@ -192,7 +246,8 @@ final class WitnessesTest {
         assertThat(write).isCompleted();
     }
 
-    private void loseASlotThatOnlyASlowWitnessHeardOf(boolean otherWasAway) {
+    @Test
+    void aWitnessThatMissedTheLastNotesDoesNotHideASlowOne() {
         SimNode writer = start("a1");
         SimNode cutOff = start("a2");
         SimNode slow = start("a3");
@@ -206,7 +261,6 @@ final class WitnessesTest {
         kill(writer);
         slow.run().fibers.pause(2_000, false);
         countOut(slow);
-        if (otherWasAway) cutOff.run().view.setPresentFor(() -> 0);
         assertNoticed(slot, cutOff);
     }
 

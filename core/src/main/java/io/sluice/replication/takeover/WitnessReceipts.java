@@ -1,6 +1,7 @@
 package io.sluice.replication.takeover;
 
 import io.sluice.format.Head;
+import io.sluice.format.Keys;
 import io.sluice.runtime.Changes;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The store may also lose a seal, and then take a slot in its place. But the takeover has asked a witness, whose token has changed
  * for that reason, and a new token makes the writer look at its head. {@code model/lost-seal.pml} checks that. The writer also looks
- * if a takeover could have given up on its witnesses since it last did. For fibers only.
+ * after its first slot, and when its last look has expired, for which a takeover that reaches no reliable witness waits. For fibers only.
  */
 public final class WitnessReceipts {
     /** After this the head is written, so that a write waits for the store and not for a node. */
@@ -29,8 +30,11 @@ public final class WitnessReceipts {
     /** While the head can be neither read nor written. */
     private static final long REREAD_MILLIS = 1_000;
 
-    /** A takeover that has sealed the head waits longer for silent witnesses, even by another clock, before it seals the log. */
-    private static final long UNSEALED_FOR_MILLIS = Witnesses.LONGEST_WAIT_MILLIS - 3_000;
+    /** For this long, a head that was found unsealed lets the writer acknowledge on receipts alone. */
+    private static final long UNSEALED_FOR_MILLIS = 5_000;
+
+    /** By then that time is over, even on another clock. */
+    static final long LOOK_EXPIRED_MILLIS = UNSEALED_FOR_MILLIS + 200;
 
     /** The witnesses that a head leaves out, and what it says for that reason. */
     private record Stance(List<String> doubted, Head.@Nullable Testimony testimony) {
@@ -94,6 +98,7 @@ public final class WitnessReceipts {
 
     /** The writer has stored its first so many slots. */
     public void tell(long slots) {
+        if (told == 0 && slots > 0) alarms++;
         told = slots;
         witnesses.hear(writer, slots);
         if (ownToken != witnesses.token()) alarms++;
@@ -168,15 +173,22 @@ public final class WitnessReceipts {
         return ended || (hasWitness() && hasReceipts());
     }
 
-    /** Whether a slot waits for a head. */
+    /** Whether a slot waits for a head, or the stored one is out of date. */
     public boolean needHead() {
-        return !hasWitness() || (due == awaited && !hasReceipts()) || alarmsRefuted < alarmsLeftToHead;
+        return !hasWitness()
+                || (due == awaited && !hasReceipts())
+                || alarmsRefuted < alarmsLeftToHead
+                || (reliesOnOwnNode() && !witnesses.chosen().isEmpty() && !lacksOne());
     }
 
-    /** A node that is alone has only its own disk, or it would write a head for every slot. */
+    /** A takeover would then wait for this node in vain, so the head names other witnesses as soon as there are any. */
+    private boolean reliesOnOwnNode() {
+        Head.Testimony testimony = stored.testimony();
+        return testimony != null && testimony.reliable().contains(Keys.nodeOf(writer));
+    }
+
     private boolean hasWitness() {
-        return (stored.hasWitnessOf(awaited) && sent.hasWitnessOf(awaited))
-                || witnesses.chosen().isEmpty();
+        return stored.hasWitnessOf(awaited) && sent.hasWitnessOf(awaited);
     }
 
     private boolean hasReceipts() {
@@ -202,7 +214,9 @@ public final class WitnessReceipts {
         List<String> doubted = confirmed.keySet().stream()
                 .filter(witness -> !reliable.contains(witness))
                 .toList();
-        sent = doubted.isEmpty() ? Stance.NO_DOUBT : new Stance(doubted, new Head.Testimony(told, reliable));
+        // A node that is alone names itself, or it would write a head for every slot.
+        List<String> named = witnesses.chosen().isEmpty() ? List.of(Keys.nodeOf(writer)) : reliable;
+        sent = doubted.isEmpty() ? Stance.NO_DOUBT : new Stance(doubted, new Head.Testimony(told, named));
         return sent.testimony();
     }
 

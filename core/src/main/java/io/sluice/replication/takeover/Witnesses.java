@@ -1,23 +1,22 @@
 package io.sluice.replication.takeover;
 
+import io.sluice.blob.Priority;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutVersion;
-import io.sluice.error.Failures;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.replication.takeover.WitnessInquiry.Heard;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Signal;
 import io.sluice.schema.Fixed64;
 import io.sluice.schema.OneField;
 import io.sluice.schema.Records;
-import io.sluice.transport.UnreachableException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,22 +34,22 @@ public final class Witnesses {
 
     private static final int TOLD = 2;
 
-    /** Others may have joined or returned since, and come first now. */
-    private static final int ASKED = TOLD + 2;
+    /** The controller may have been passed over, and others may have joined or returned since. */
+    private static final int ASKED = TOLD + 3;
 
     private static final long PATIENCE_MILLIS = 500;
 
     /** The others hold the time of the start. */
     private static final int TOKEN_BITS_FOR_QUESTIONS = 20;
 
-    /** A witness that is silent for this long counts as gone, or one cut link would hold up a failover for good. */
-    static final long LONGEST_WAIT_MILLIS = 8_000;
+    /** A witness that is silent or refuses calls for this long counts as gone, or one cut link would hold up a failover for good. */
+    private static final long LONGEST_WAIT_MILLIS = 8_000;
 
     private final NodeContext node;
     private final LogLengths lengths;
 
-    /** When it last heard from each. It may have missed a writer's last notes if it has started or been away since. */
-    private final Map<String, Long> heardAt = new HashMap<>();
+    /** The writers that this process has heard from. The notes of an earlier one may not all have reached the disk. */
+    private final Set<String> followed = new HashSet<>();
 
     private final Signal laidOut;
     private @Nullable WitnessReceipts ownWriter;
@@ -62,24 +61,12 @@ public final class Witnesses {
 
     private record Receipt(@Fixed64 long token) {}
 
-    private record Heard(long slots, boolean hasFollowed) {}
-
-    private record Answer(String witness, long slots, boolean hasFollowed) {
-        static Answer of(String witness, Heard heard) {
-            return new Answer(witness, heard.slots(), heard.hasFollowed());
-        }
-
-        static Answer none(String witness) {
-            return new Answer(witness, 0, false);
-        }
-    }
-
     private LayoutVersion chosenIn = LayoutVersion.NONE;
     private List<String> chosen = List.of();
 
     public Witnesses(NodeContext node) {
         this.node = node;
-        this.lengths = new LogLengths(node, heardAt::remove);
+        this.lengths = new LogLengths(node, followed::remove);
         this.token = node.fibers().wallMillis() << TOKEN_BITS_FOR_QUESTIONS;
         this.laidOut = new Signal(node.fibers());
     }
@@ -107,8 +94,7 @@ public final class Witnesses {
     private void followLayouts() {
         while (true) {
             laidOut.await(ownWriter != null && ownWriter.lacksOne() ? PATIENCE_MILLIS : Fibers.FOREVER);
-            if (!node.cluster().layout().isAlive(node.name())) heardAt.clear();
-            else if (ownWriter != null) ownWriter.tellAgain();
+            if (ownWriter != null && node.cluster().layout().isAlive(node.name())) ownWriter.tellAgain();
         }
     }
 
@@ -123,7 +109,7 @@ public final class Witnesses {
     List<String> chosen() {
         Layout layout = node.cluster().layout();
         if (!LayoutVersion.of(layout).equals(chosenIn)) {
-            chosen = of(node.name(), layout, Layout.Member::alive).limit(TOLD).toList();
+            chosen = choose(node.name(), layout);
             chosenIn = LayoutVersion.of(layout);
         }
         return chosen;
@@ -133,91 +119,87 @@ public final class Witnesses {
         return token;
     }
 
-    /** Gives the token of the receipt.  */
+    /** Gives the token of the receipt. */
     CompletableFuture<Long> send(String witness, String writer, long slots) {
-
         return node.transport()
                 .call(witness, Messages.SLOTS_STORED, Records.toBytes(new Note(writer, slots)), Messages.TIMEOUT)
                 .thenApply(reply -> Records.fromBytes(reply, Receipt.class).token());
     }
 
-    /** The most slots that any witness knows the writer to have stored. Its head is sealed, and their next receipts make it look. */
+    /**
+     * The most slots that any witness knows the writer to have stored. Its head is sealed. Once this returns, the writer acknowledges no
+     * slot that it stores later, even if the store loses the seal of its log.
+     */
     public long ask(Head head) {
-        String writer = head.writer();
-        String home = Keys.nodeOf(writer);
+        long sealedAt = node.now();
+        WitnessInquiry inquiry = new WitnessInquiry(node.fibers(), head, witness -> call(witness, head.writer()));
+        inquiry.onAnswer(node.name(), heardOf(head.writer()));
         Layout layout = node.cluster().layout();
-        long deadline = node.fibers().millis() + LONGEST_WAIT_MILLIS;
-        // If its node is unknown, the disks may have come back under any names.
-        List<String> asked = new ArrayList<>(of(home, layout, Layout.Member::alive)
-                .limit(layout.nodes().containsKey(home) ? ASKED : Long.MAX_VALUE)
-                .toList());
-        if (layout.isAlive(home)) asked.add(home);
-        // The writer's own node has failed in some way, or there would be no takeover.
-        List<Answer> answers = askAll(
-                asked,
-                writer,
-                deadline,
-                witness -> !witness.equals(home) && node.cluster().layout().isAlive(witness));
+        Stream<String> witnesses = possibleWitnesses(head, layout);
+        // Only a lone writer of release 0.5.0 acknowledges more than such a head counts.
+        if (inquiry.headStandsIn())
+            inquiry.ask(witnesses.filter(layout::isAlive).toList(), PATIENCE_MILLIS);
+        else inquiry.ask(witnesses.toList(), LONGEST_WAIT_MILLIS);
+        long lookExpiresAt = sealedAt + WitnessReceipts.LOOK_EXPIRED_MILLIS;
+        if (!inquiry.hasWarnedWriter() && node.now() < lookExpiresAt && hasStoredASlot(head))
+            node.fibers().sleep(Math.max(0, lookExpiresAt - node.now()));
+        return inquiry.slots();
+    }
+
+    /** The usual ones, those that may have stood in for them, those that the head names, and the writer's own node. */
+    private static Stream<String> possibleWitnesses(Head head, Layout layout) {
+        String home = Keys.nodeOf(head.writer());
         Head.Testimony testimony = head.testimony();
-        Set<String> needed = new LinkedHashSet<>();
-        // A node is counted out after a short silence, and these may be the only ones that know, as witnesses or
-        // stand-ins.
-        if (!hasFollowed(answers, home, of(home, layout, _ -> true).limit(TOLD).toList()))
-            of(home, layout, _ -> true).limit(ASKED).forEach(needed::add);
-        if (testimony != null && !hasFollowed(answers, home, testimony.reliable())) needed.addAll(testimony.reliable());
-        needed.removeIf(
-                witness -> asked.contains(witness) && node.cluster().layout().isAlive(witness));
-        long known = Math.max(most(answers), most(askAll(List.copyOf(needed), writer, deadline, _ -> true)));
-        return testimony == null ? known : Math.max(known, testimony.storedSlots());
+        // If its node is unknown, the disks may have come back under any names.
+        long standIns = layout.nodes().containsKey(home) ? ASKED : Long.MAX_VALUE;
+        return Stream.of(
+                        of(home, layout, _ -> true).limit(ASKED),
+                        of(home, layout, Layout.Member::alive).limit(standIns),
+                        testimony == null ? Stream.<String>empty() : testimony.reliable().stream(),
+                        Stream.of(home))
+                .flatMap(names -> names)
+                .filter(name -> layout.nodes().containsKey(name))
+                .distinct();
     }
 
-    /** Whether the writer's node or one of these witnesses says so. */
-    private static boolean hasFollowed(List<Answer> answers, String home, List<String> witnesses) {
-        return answers.stream()
-                .filter(Answer::hasFollowed)
-                .anyMatch(answer -> answer.witness().equals(home) || witnesses.contains(answer.witness()));
+    /** A writer that has not looks at its head after the first. */
+    private boolean hasStoredASlot(Head head) {
+        return head.logStart() > 0
+                || node.bucket().requests(Priority.URGENT, () -> true).getStart(Keys.log(head.writer(), 0), 1) != null;
     }
 
-    private static long most(List<Answer> answers) {
-        return answers.stream().mapToLong(Answer::slots).reduce(0, Math::max);
+    private CompletableFuture<Heard> call(String witness, String writer) {
+        return node.transport()
+                .call(witness, Messages.SLOTS_WITNESSED, OneField.of(writer), Duration.ofMillis(LONGEST_WAIT_MILLIS))
+                .thenApply(reply -> Records.fromBytes(reply, Heard.class));
     }
 
     private Heard heardOf(String writer) {
         token++;
-        Long at = heardAt.get(writer);
-        boolean hasFollowed = at != null && node.now() - at <= node.cluster().presentForMillis();
-        return new Heard(lengths.of(writer), hasFollowed);
+        return new Heard(lengths.of(writer), followed.contains(writer));
     }
 
-    private List<Answer> askAll(List<String> witnesses, String writer, long deadline, Predicate<String> isAwaited) {
-        List<CompletableFuture<Answer>> answers = witnesses.stream()
-                .filter(witness -> !witness.equals(node.name()))
-                .map(witness -> node.fibers().supply(() -> askOne(witness, writer, deadline, isAwaited)))
+    /**
+     * A writer that is cut off together with a witness goes on relying on it, and its takeover waits for that witness in vain. A failover
+     * that must also wait for an election can least afford that, so the controller is passed over, unless it alone is in another zone.
+     */
+    private static List<String> choose(String home, Layout layout) {
+        List<String> usual = of(home, layout, Layout.Member::alive).limit(TOLD).toList();
+        List<String> others = of(home, layout, it -> it.alive() && !it.name().equals(layout.controller()))
+                .limit(TOLD)
                 .toList();
-        return Stream.concat(
-                        node.fibers().awaitAll(answers).stream(), Stream.of(Answer.of(node.name(), heardOf(writer))))
-                .toList();
+        boolean asGood =
+                others.size() == usual.size() && leavesZone(home, others, layout) == leavesZone(home, usual, layout);
+        return asGood ? others : usual;
     }
 
-    /** It asks again while there is silence, since a call may be lost, and takes the answer to any of the calls. */
-    private Answer askOne(String witness, String writer, long deadline, Predicate<String> isAwaited) {
-        byte[] request = OneField.of(writer);
-        CompletableFuture<Answer> answer = new CompletableFuture<>();
-        do {
-            var _ = node.transport()
-                    .call(witness, Messages.SLOTS_WITNESSED, request, Duration.ofMillis(LONGEST_WAIT_MILLIS))
-                    .whenComplete((reply, failure) -> {
-                        if (failure == null) answer.complete(Answer.of(witness, Records.fromBytes(reply, Heard.class)));
-                        else if (!isSilence(failure)) answer.complete(Answer.none(witness));
-                    });
-        } while (!node.fibers().waitFor(answer, PATIENCE_MILLIS)
-                && isAwaited.test(witness)
-                && node.fibers().millis() < deadline);
-        return answer.getNow(Answer.none(witness));
-    }
-
-    private static boolean isSilence(Throwable failure) {
-        return Failures.unwrap(failure) instanceof UnreachableException unreachable && unreachable.timedOut();
+    private static boolean leavesZone(String home, List<String> witnesses, Layout layout) {
+        return Stream.concat(Stream.of(home), witnesses.stream())
+                        .flatMap(name -> Stream.ofNullable(layout.nodes().get(name)))
+                        .map(Layout.Member::zone)
+                        .distinct()
+                        .count()
+                > 1;
     }
 
     /** The other nodes, in the order of names from that one on: the first of each other zone, then of its own, then the second. */
@@ -234,7 +216,7 @@ public final class Witnesses {
     }
 
     void hear(String writer, long slots) {
-        heardAt.put(writer, node.now());
+        followed.add(writer);
         lengths.hear(writer, slots);
     }
 }

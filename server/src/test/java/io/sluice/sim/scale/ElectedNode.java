@@ -57,7 +57,6 @@ final class ElectedNode implements MemberHost {
         Bucket bucket = sized.context.bucket();
         plug.vetting = new SameBucket(sized.fibers, bucket);
         member = new ClusterMember(settings, sized.fibers, bucket, plug, plug.addresses, this);
-        sized.view.setPresentFor(member::presentForMillis);
         member.onChange(sized.view::accept);
     }
 

@@ -126,21 +126,6 @@ final class SignsOfLifeTest {
         assertThat(cluster.roll().epoch() - epoch).as("elections").isLessThan(3);
     }
 
-    /** No layout tells it, and as a witness of a log it must know. */
-    @Test
-    void aNodeThatReturnsByTakingOfficeKnowsThatItWasAway() {
-        start(3, 1);
-        ElectedNode away = others(cluster.controller()).getLast();
-        cluster.isolate(List.of(away), Wires.Fault.REFUSED);
-        cluster.world.runFor(10_000);
-        assertThat(cluster.controller().member.presentForMillis()).isGreaterThanOrEqualTo(10_000);
-        long lastAwayAt = cluster.world.now();
-        others(away).forEach(cluster::kill);
-        cluster.await("it takes office", 30_000, away.member::isController);
-        cluster.world.runFor(5_000);
-        assertThat(away.member.presentForMillis()).isBetween(0L, cluster.world.now() - lastAwayAt);
-    }
-
     /** It would count the others out, until they had replaced it. */
     @ParameterizedTest
     @MethodSource("seeds")
