@@ -19,6 +19,10 @@ The number is needed too. A node that saw no keys long ago would otherwise creat
 
 **A slow read.** The earlier entry guessed that a read which waits between its two keys could count a vote that a repair has dropped. A reader in `model/roll-repair.pml` confirmed it. A read that took 240 ms or more, and found a version that is new to its node, is now repeated.
 
+**What we got wrong.** Our first version also treated a roll that had lost all three keys as three late creations. Each key's repair then ended the round that had begun it, and in one test the nodes lost their names before a new roll was stored. A key with nothing to rebuild it from is now written at once, as before.
+
+The new random numbers also moved every seeded test to another schedule, which showed an older fault. While two keys answered no reads, a step that took 240 ms waited for ever to read them again, and the controller's lease ran out in 3 of 40 runs of 100 s. After a second, such a step now writes its vote again, on the condition that the key is unchanged. None of the 40 runs fails since.
+
 **What remains.** Keys that an earlier release created have no marks. They rely on the high ballot as before, which every key has once it has taken one change after all three were seen. That rule stays, and also covers the loss of a key together with its mark.
 
 **Cost.** A cluster's first start takes three more reads and six more writes, in three more round trips. A first start needs two of the three marks. A slow read of a changed roll takes two more requests.

@@ -12,6 +12,9 @@ final class Quorum {
     /** A key that takes longer is not waited for, if the others can do without it. */
     static final long SLOW_MILLIS = 250;
 
+    /** On a store that refuses requests, a further one would only compete with those that are under way. */
+    static final long SLOW_WHEN_BUSY_MILLIS = 1_000;
+
     /** A repair reads a key that took no fence {@link #SLOW_MILLIS} after the loss, so it misses no step or read that took less. */
     static final long QUICK_STEP_MILLIS = SLOW_MILLIS * 96 / 100;
 

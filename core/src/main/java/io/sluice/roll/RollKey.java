@@ -32,7 +32,7 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt, SeenKe
         if (read == null) {
             RollKey blank = new RollKey(key, Vote.BLANK, Condition.ABSENT, firstSentAt, seen);
             if (existed) return blank.rebuilt(fibers, requests);
-            if (requests.get(Keys.rollKeyBegun(key)) == null) return blank;
+            if (requests.get(Keys.rollKeyBegun(key)) == null) return blank.toBeCreated(fibers);
             // It was lost, or has been created since the read. Another read tells which.
             seen.onFound(key);
             return fetch(fibers, requests, key, seen);
@@ -60,8 +60,12 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt, SeenKe
     RollKey update(Fibers fibers, Requests requests, UnaryOperator<Vote> rule) {
         Vote next = rule.apply(vote);
         if (next.equals(vote)) return this;
-        if (isMissing()) next = new Vote(0, fibers.random().nextLong() | 1, Vote.BLANK.accepted());
-        return write(fibers, requests, next).update(fibers, requests, rule);
+        return write(fibers, requests, isMissing() && hasNeverVoted() ? vote : next).update(fibers, requests, rule);
+    }
+
+    /** Stores its own vote again, unless the key has changed. */
+    RollKey writtenAgain(Fibers fibers, Requests requests) {
+        return write(fibers, requests, vote);
     }
 
     /** Returns what the key then holds, which may be another node's vote. */
@@ -84,13 +88,19 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt, SeenKe
         return found.marked(fibers, requests);
     }
 
-    private boolean isJustCreated() {
+    /** A missing key that has never voted, with the state in which it is to be created. */
+    private RollKey toBeCreated(Fibers fibers) {
+        var first = new Vote(0, fibers.random().nextLong() | 1, Vote.BLANK.accepted());
+        return new RollKey(key, first, unchanged, sentAt, seen);
+    }
+
+    private boolean hasNeverVoted() {
         return vote.promised() == 0 && vote.bidder() != 0;
     }
 
     /** Stores the mark of a key that was just created. A different mark shows that the key has been lost, and created again. */
     private RollKey marked(Fibers fibers, Requests requests) {
-        if (!isJustCreated()) return this;
+        if (!hasNeverVoted()) return this;
         return requests.write(Keys.rollKeyBegun(key), vote.encode(), Condition.ABSENT) instanceof Requests.Outcome.Won
                 ? this
                 : rebuilt(fibers, requests);
@@ -102,7 +112,7 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt, SeenKe
      */
     private RollKey rebuilt(Fibers fibers, Requests requests) {
         List<RollKey> others = readOthers(fibers, requests);
-        if (others.size() < Keys.ROLL.size() - 1) {
+        if (others.size() == 1) {
             // A key that is not there takes no fence, so it is read again as late as one that is slow to take it.
             fibers.sleep(Quorum.SLOW_MILLIS);
             others = readOthers(fibers, requests);
@@ -140,7 +150,7 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt, SeenKe
                 ? Optional.empty()
                 : decode(blob)
                         .map(found -> new RollKey(other, found, new Condition.Matches(blob.etag()), sentAt, seen))
-                        .filter(found -> !found.isJustCreated());
+                        .filter(found -> !found.hasNeverVoted());
     }
 
     private static Optional<Vote> decode(Blob blob) {

@@ -3,6 +3,7 @@ package io.sluice.roll;
 import static io.sluice.roll.Quorum.MAJORITY;
 import static io.sluice.roll.Quorum.QUICK_STEP_MILLIS;
 import static io.sluice.roll.Quorum.SLOW_MILLIS;
+import static io.sluice.roll.Quorum.SLOW_WHEN_BUSY_MILLIS;
 
 import io.sluice.blob.Requests;
 import io.sluice.format.Keys;
@@ -94,8 +95,17 @@ final class Round implements AutoCloseable {
         List<RollKey> ayes = awaitMajority(isYes);
         if (ayes.isEmpty() || began.ageMillis() < QUICK_STEP_MILLIS) return ayes;
         // The first key may have been lost, and rebuilt without its vote, before the second voted.
-        latest.replaceAll((key, _) -> fibers.supply(() -> RollKey.fetch(fibers, requests, key, seenKeys)));
+        latest.replaceAll((key, voted) -> fibers.supply(() -> lookAgain(key, voted)));
         return awaitMajority(isYes);
+    }
+
+    /** A store that answers no reads must not stop a round. A conditional write shows as well that a key is unchanged. */
+    private RollKey lookAgain(String key, CompletableFuture<RollKey> voted) {
+        CompletableFuture<RollKey> read = fibers.supply(() -> RollKey.fetch(fibers, requests, key, seenKeys));
+        if (fibers.waitFor(read, SLOW_WHEN_BUSY_MILLIS) || voted.state() != Future.State.SUCCESS) return fibers.await(read);
+        CompletableFuture<RollKey> written = fibers.supply(() -> voted.join().writtenAgain(fibers, requests));
+        fibers.waitFor(CompletableFuture.anyOf(read, written), Fibers.FOREVER);
+        return fibers.await(written.state() == Future.State.SUCCESS ? written : read);
     }
 
     private List<RollKey> awaitMajority(Predicate<Vote> isYes) {

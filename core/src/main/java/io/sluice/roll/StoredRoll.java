@@ -3,6 +3,7 @@ package io.sluice.roll;
 import static io.sluice.roll.Quorum.MAJORITY;
 import static io.sluice.roll.Quorum.QUICK_STEP_MILLIS;
 import static io.sluice.roll.Quorum.SLOW_MILLIS;
+import static io.sluice.roll.Quorum.SLOW_WHEN_BUSY_MILLIS;
 import static io.sluice.roll.Quorum.answers;
 
 import io.sluice.blob.Requests;
@@ -31,9 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class StoredRoll {
     private static final Logger LOG = LoggerFactory.getLogger(StoredRoll.class);
-
-    /** On a store that refuses requests, a third read would only compete with the other two. */
-    private static final long SLOW_WHEN_BUSY_MILLIS = 1_000;
 
     /** An idle cluster needs only two keys, and would not notice that the third is damaged or gone. */
     private static final int READS_PER_MENDING = 30;
