@@ -88,4 +88,4 @@ The same run found a synonym that had lost its last word inside a split word: `a
 | `FurtherReadingTest`: `the tv of oak` finds itself under `synonym` | Passes before `unique`. Fails before `stop` and `shingle` | Restored for `unique` |
 | `SynonymsAfterFiltersTest`: a `match` of `tv stand` does not find `stand tv` | Fails, so rule 2 forbids it | Asserted of the phrase |
 
-The five cases of the former known issue about tangled synonyms all miss in OpenSearch 3.5 too. An index stores no position length, so no query can mend them. [The manual](../docs/use/queries.md#synonyms-and-split-words) states that once.
+The five cases of the former known issue about tangled synonyms all miss in OpenSearch 3.5 too. An index stores no position length, so we thought that no query could mend them. [One that reads the source does](untangled-synonyms.md).

@@ -1,11 +1,11 @@
-"""A phrase can miss a document that has its words or their synonyms, if synonyms of several words are added at indexing, or a filter tangles them.
+"""A query can miss another form of a synonym of several words, if shingles replace the words, or if it is a match and indexing tangles them.
 
 CONTROL=1 adds them only to the query, in its last filter.
 """
 
 from harness import CONTROL, QUICK, Cluster, verdict
 
-RULES = ["ny, big apple, new york, new york city", "tv, television set"]
+RULES = ["ny, big apple, new york, new york city", "tv, television set", "big city, metro area"]
 
 
 def phrase(text):
@@ -14,16 +14,13 @@ def phrase(text):
 
 # The filters of the index analyzer and of the search analyzer, the document, and the query.
 CASES = {
-    "another form": (["same"], ["same"], "ny tv", phrase("new york tv")),
-    "part of an entry": (
-        ["same", "flatten_graph"],
-        ["same"],
-        "new york tv",
-        phrase("york tv"),
+    "only shingles": (["pairs"], ["same", "pairs"], "ny tv", phrase("new york tv")),
+    "match": (
+        ["same", "unique"],
+        ["same", "unique"],
+        "big apple metro area",
+        {"match": {"title": {"query": "big city", "operator": "and"}}},
     ),
-    "stop": (["stop"], ["plain", "stop"], "television set in ny", phrase("tv in ny")),
-    "unique": (["unique"], ["same", "unique"], "new york city tv", phrase("ny tv")),
-    "shingle": (["shingle"], ["same", "shingle"], "ny tv", phrase("new york tv")),
 }
 
 with Cluster("--nodes", 1, *QUICK) as c:
@@ -32,7 +29,7 @@ with Cluster("--nodes", 1, *QUICK) as c:
         analysis = {
             "filter": {
                 "same": {"type": "synonym_graph", "synonyms": RULES},
-                "plain": {"type": "synonym", "synonyms": RULES},
+                "pairs": {"type": "shingle", "output_unigrams": False},
             },
             "analyzer": {
                 "default": {

@@ -5,6 +5,9 @@ import io.sluice.query.limit.QueryScope;
 import io.sluice.query.limit.RequestWork;
 import io.sluice.query.phrase.PhrasePrefixQuery;
 import io.sluice.query.phrase.PhraseSpans;
+import io.sluice.query.text.UntangledPhraseQuery;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -46,6 +49,18 @@ public final class WantedText extends QueryVisitor {
         WantedText wanted = new WantedText(anyField, fieldsAtOnce);
         query.visit(wanted);
         return new DisjunctionMaxQuery(wanted.parts, 0);
+    }
+
+    /** Those of its phrases that say what to mark only once they have seen a document. */
+    public static List<UntangledPhraseQuery> untangledPhrasesOf(Query query) {
+        List<UntangledPhraseQuery> phrases = new ArrayList<>();
+        query.visit(new QueryVisitor() {
+            @Override
+            public void visitLeaf(Query leaf) {
+                if (leaf instanceof UntangledPhraseQuery phrase) phrases.add(phrase);
+            }
+        });
+        return phrases;
     }
 
     /** Is equal for one fuzzy word in any field. */

@@ -2,6 +2,9 @@ package io.sluice.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.index.document.IndexedBy;
+import io.sluice.index.document.MetadataFields;
+import io.sluice.index.document.StoredDocument;
 import io.sluice.json.Json;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.ParsedDocument;
@@ -40,9 +43,12 @@ final class MemoryIndex {
                 .setMaxBufferedDocs(Math.max(2, documents.size() / 3));
         try (var writer = new IndexWriter(directory, config)) {
             for (int n = 0; n < documents.size(); n++) {
-                var fields = ((ParsedDocument.Fields)
-                                DocumentParser.parse(schema, "d" + n, Json.toBytes(documents.get(n))))
-                        .fields();
+                byte[] source = Json.toBytes(documents.get(n));
+                var fields = ((ParsedDocument.Fields) DocumentParser.parse(schema, "d" + n, source)).fields();
+                var stored = new StoredDocument("d" + n, null, 1, n, 1, IndexedBy.UNKNOWN, source);
+                MetadataFields.withMetadata(stored, List.of()).stream()
+                        .filter(field -> field.fieldType().stored())
+                        .forEach(fields::add);
                 fields.add(new KeywordField("_id", "d" + n, Field.Store.YES));
                 writer.addDocument(fields);
             }

@@ -9,6 +9,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import io.sluice.query.clause.Queries;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +48,15 @@ class RandomSynonymsTest {
 
     private static final List<String> OTHER_WORDS = List.of("oak", "red", "maps", "a", "lamp-post");
 
+    /** It neither starts nor ends with a stop word. */
+    private static final String WHOLE = "\\w\\w(.*\\w\\w|\\w*)";
+
+    private static final List<String> PHRASES = List.of(
+            "{'match_phrase': {'title': '%s'}}",
+            "{'match_phrase': {'title': {'query': '%s', 'slop': 1}}}",
+            "{'match_phrase_prefix': {'title': '%s'}}");
+
+    private static final String ALL_AS_PHRASES = "{'match': {'title': {'query': '%s', 'operator': 'and'}}}";
     private static final String PHRASE = "{'match_phrase': {'title': {'query': '%s', 'analyzer': '%s'}}}";
     private static final String PREFIX = "{'match_phrase_prefix': {'title': {'query': '%s', 'analyzer': '%s'}}}";
     private static final String SLOPPY = "{'match_phrase': {'title': {'query': '%s', 'analyzer': '%s', 'slop': 2}}}";
@@ -138,9 +153,110 @@ class RandomSynonymsTest {
         }
     }
 
+    /** Chains that tangle synonyms of several words, for indexing and for searching. */
+    static Stream<Arguments> tangles() {
+        return Stream.of(
+                        "same ; same",
+                        "same ; lowercase",
+                        "same flatten_graph ; same",
+                        "same flatten_graph ; same flatten_graph",
+                        "same flatten_graph ; lowercase",
+                        "same stop flatten_graph ; same stop",
+                        "same stop ; same stop",
+                        "same kstem ; same kstem",
+                        "same edges ; lowercase",
+                        "same other ; same other",
+                        "same unique ; same unique",
+                        "same shingle ; same shingle",
+                        "same split ; same split",
+                        "split same ; split same",
+                        "plain ; plain",
+                        "plain ; lowercase",
+                        "plain stop ; plain stop",
+                        "plain shingle ; plain shingle",
+                        "plain word_delimiter ; plain word_delimiter",
+                        "lowercase ; plain",
+                        "lowercase ; same flatten_graph",
+                        "lowercase ; same unique",
+                        "stop ; plain stop",
+                        "shingle ; same shingle",
+                        "word_delimiter ; same word_delimiter",
+                        "split ; same split")
+                .map(pair -> Arguments.of((Object[]) pair.split(" ; ", -1)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("tangles")
+    void aPhraseFindsEachFormOfItselfAndAnyTextThatItIsPartOf(String indexing, String searching) throws IOException {
+        boolean drops = (indexing + searching).matches(".*(stop|edges).*");
+        for (int seed = 0; seed < SEEDS / 4; seed++) {
+            var draw = new Draw(seed);
+            // A stop word that has a synonym asks for it.
+            if (drops && !draw.rules.stream().flatMap(List::stream).allMatch(RandomSynonymsTest::hasAWord)) continue;
+            List<Part> parts = draw.parts(1 + draw.random.nextInt(3));
+            String text = text(parts);
+            boolean indexDrops = indexing.contains("edges") || (drops && !isWhole(parts));
+            List<String> forms = indexDrops ? List.of() : readings(parts, drops);
+            MemoryIndex index = draw.index(
+                    indexing, searching, Stream.concat(Stream.of(text), forms.stream()).map(form -> "shop " + form));
+            String context = "with %s in [%s]".formatted(draw.rules, text);
+            if (!forms.isEmpty()) {
+                // Synonyms at indexing can part the words of a synonym, which only a phrase query looks past.
+                List<String> queries = indexing.matches(".*(same|plain).*") ? PHRASES : Stream.concat(PHRASES.stream(), Stream.of(ALL_AS_PHRASES)).toList();
+                for (String query : queries)
+                    assertThat(index.search(json(query.formatted(text))))
+                            .as("%s %s", query, context)
+                            .hasSize(1 + forms.size());
+            }
+            List<String> words = List.of(("shop " + text).split(" ", -1));
+            for (int tries = 0; tries < 4; tries++) {
+                int from = draw.random.nextInt(words.size() - 1);
+                String part = String.join(" ", words.subList(from, draw.random.nextInt(from + 2, words.size() + 1)));
+                if (!hasAWord(part) || (indexing.contains("edges") && part.matches(".*(\\b\\w\\b|\\S{5}).*"))) continue;
+                for (String query : PHRASES)
+                    assertThat(index.search(json(query.formatted(part))))
+                            .as("%s %s", query.formatted(part), context)
+                            .containsKey("d0");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("tangles")
+    void whatUntanglingAddsHasThePhraseAndChangesNoScore(String indexing, String searching) throws IOException {
+        for (int seed = 0; seed < SEEDS / 4; seed++) {
+            var draw = new Draw(seed);
+            List<Part> parts = draw.parts(1 + draw.random.nextInt(2));
+            List<String> titles = readings(parts, false).stream()
+                    .flatMap(form -> Stream.of(form, draw.garbled(form), draw.garbled(form), draw.garbled(form)))
+                    .toList();
+            MemoryIndex index = draw.index(indexing, searching, titles.stream());
+            Query phrase = index.compile(json(PHRASES.getFirst().formatted(text(parts))));
+            for (Query untangled : WantedText.untangledPhrasesOf(phrase)) {
+                Map<String, Float> added = index.search(untangled);
+                Map<String, Float> others = new HashMap<>(index.search(phrase));
+                others.keySet().removeAll(added.keySet());
+                assertThat(others).isEqualTo(index.search(Queries.best(((DisjunctionMaxQuery) phrase).getDisjuncts().stream()
+                        .filter(reading -> WantedText.untangledPhrasesOf(reading).isEmpty()).toList(), 0)));
+                // These filters give words further forms, of which the judge knows nothing.
+                if (indexing.matches(".*(other|kstem).*")) continue;
+                for (String id : added.keySet()) {
+                    String title = titles.get(Integer.parseInt(id.substring(1)));
+                    assertThat(draw.says(title, text(parts), indexing, searching))
+                            .as("[%s] finds [%s] with %s", text(parts), title, draw.rules)
+                            .isTrue();
+                }
+            }
+        }
+    }
+
+    private static boolean isWhole(List<Part> parts) {
+        return parts.stream().allMatch(part -> part.forms().size() == 1 || part.own().matches(WHOLE));
+    }
+
     /**
      * A hit is right if Lucene's own query finds it, or if it has all the text's tokens in their places. The latter does not count if
-     * the search analyzer replaces a word, or makes other terms of it.
+     * the search analyzer replaces a word, or makes other terms of it. It is also right if some form of it has some form of the text.
      */
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
@@ -199,14 +315,15 @@ class RandomSynonymsTest {
                                     (builder, words) -> builder.createPhraseQuery("title", words))
                     .forEach((query, reading) -> {
                         Set<String> right = new HashSet<>(hits(index, reading.apply(lucene, text)));
-                        // Lucene loses the paths that [stop] cuts, so each reading is also searched without synonyms.
-                        if (searching.endsWith(" stop")) {
-                            var plain = new QueryBuilder(draw.searching(searching.replace("plain ", "")));
-                            for (String words : readings(parts, true))
+                        // Lucene loses the paths that these filters cut or mix, so each reading is also searched without synonyms.
+                        if (searching.matches(".* (stop|unique|shingle)")) {
+                            var plain = new QueryBuilder(draw.searching(searching.replace("plain ", "").replaceAll("same .*", "lowercase")));
+                            for (String words : readings(parts, searching.endsWith(" stop")))
                                 right.addAll(hits(index, reading.apply(plain, words)));
                         }
                         for (int n = 0; n < titles.size(); n++) {
                             if (wanted && hasInOrder(field.analyzer(), titles.get(n), text)) right.add("d" + n);
+                            if (draw.says(titles.get(n), text, indexing, inEffect)) right.add("d" + n);
                         }
                         assertThat(hits(index, index.compile(json(query.formatted(text)))))
                                 .as("%s with %s among %s", query.formatted(text), draw.rules, titles)
@@ -319,7 +436,7 @@ class RandomSynonymsTest {
     private static boolean isWhole(String form, Part part) {
         return form.equals(part.own())
                 ? hasAWord(form) || part.forms().stream().noneMatch(RandomSynonymsTest::hasAWord)
-                : form.matches("\\w\\w(.*\\w\\w|\\w*)");
+                : form.matches(WHOLE);
     }
 
     private static final class Draw {
@@ -378,6 +495,30 @@ class RandomSynonymsTest {
                 }
             }
             return String.join(" ", words);
+        }
+
+        /** Whether some form of the title has some form of the phrase. It analyzes nothing. A dropped word stands for any. */
+        boolean says(String title, String phrase, String indexing, String searching) {
+            if (searching.contains("renamed") || (searching.contains("replaced") && phrase.matches(".*(new|flat|tee).*"))) return false;
+            boolean drops = searching.contains("stop");
+            List<String> titles = indexing.matches(".*(same|plain).*") ? formsOf(title) : List.of(title);
+            return (searching.matches(".*(same|plain).*") ? formsOf(phrase) : List.of(phrase)).stream()
+                    .map(form -> drops ? form.replaceAll("^(\\w )+|( \\w)+$", "").replaceAll("\\b\\w\\b", "\\\\S+") : form)
+                    .map(form -> indexing.contains("edges") ? form.replaceAll("(\\S+)", "$1\\\\S*") : form)
+                    .anyMatch(form -> titles.stream().anyMatch(said -> said.matches("(.* )?" + form + "( .*)?")));
+        }
+
+        /** The first and longest entry wins. */
+        private List<String> formsOf(String text) {
+            if (text.isEmpty()) return List.of("");
+            Part first = rules.stream()
+                    .flatMap(rule -> rule.stream().map(entry -> new Part(entry, rule)))
+                    .filter(entry -> (text + " ").startsWith(entry.own() + " "))
+                    .max(Comparator.comparingInt(entry -> entry.own().length()))
+                    .orElseGet(() -> new Part(text.split(" ", 2)[0], List.of(text.split(" ", 2)[0])));
+            return formsOf(text.substring(first.own().length()).strip()).stream()
+                    .flatMap(rest -> first.forms().stream().map(form -> (form + " " + rest).strip()))
+                    .toList();
         }
 
         MemoryIndex index(String indexing, String searching, Stream<String> titles) {

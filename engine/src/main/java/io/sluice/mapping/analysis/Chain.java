@@ -13,6 +13,7 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.core.WhitespaceTokenizer;
+import org.jspecify.annotations.Nullable;
 
 /** The steps of a custom analyzer or normalizer. */
 record Chain(
@@ -29,14 +30,26 @@ record Chain(
         OTHER
     }
 
-    /** @param normalize what it does to a lone term, which must stay one term */
-    record Filter(Kind kind, UnaryOperator<TokenStream> wrap, UnaryOperator<TokenStream> normalize, Set<Trait> traits) {
+    /**
+     * @param normalize what it does to a lone term, which must stay one term
+     * @param onGraph stands in for a step that would mix the paths of a token graph; see {@link Untangled}
+     */
+    record Filter(
+            Kind kind,
+            UnaryOperator<TokenStream> wrap,
+            UnaryOperator<TokenStream> normalize,
+            @Nullable UnaryOperator<TokenStream> onGraph,
+            Set<Trait> traits) {
         Filter(Kind kind, UnaryOperator<TokenStream> wrap, UnaryOperator<TokenStream> normalize) {
-            this(kind, wrap, normalize, Set.of());
+            this(kind, wrap, normalize, null, Set.of());
+        }
+
+        Filter onGraph(UnaryOperator<TokenStream> instead) {
+            return new Filter(kind, wrap, normalize, instead, traits);
         }
 
         Filter forWholeWords() {
-            return new Filter(Kind.OTHER, wrap, UnaryOperator.identity(), traits);
+            return new Filter(Kind.OTHER, wrap, UnaryOperator.identity(), onGraph, traits);
         }
 
         Filter with(Trait trait) {
@@ -44,6 +57,7 @@ record Chain(
                     kind,
                     wrap,
                     normalize,
+                    onGraph,
                     Stream.concat(traits.stream(), Stream.of(trait)).collect(Collectors.toSet()));
         }
     }
@@ -85,7 +99,7 @@ record Chain(
                         .filter(filter -> filter.kind() != Kind.SYNONYMS
                                 || (corrected && filter.traits().contains(Trait.BRANCHES)))
                         .map(filter -> corrected && filter.kind() == Kind.NORMALIZING
-                                ? new Filter(filter.kind(), filter.normalize(), filter.normalize(), filter.traits())
+                                ? new Filter(filter.kind(), filter.normalize(), filter.normalize(), null, filter.traits())
                                 : filter)
                         .toList(),
                 traits);
@@ -114,6 +128,9 @@ record Chain(
     final class Built extends Analyzer {
         private final boolean metered;
 
+        /** Made at its first use. Threads that race make one each. */
+        private volatile @Nullable Analyzer untangled;
+
         private Built(boolean metered) {
             this.metered = metered;
         }
@@ -124,6 +141,12 @@ record Chain(
 
         Chain chain() {
             return Chain.this;
+        }
+
+        @Nullable
+        Analyzer untangled() {
+            if (untangled == null && Untangled.of(Chain.this) instanceof Chain steps) untangled = steps.toAnalyzer();
+            return untangled;
         }
 
         Analyzer unmetered() {

@@ -54,23 +54,33 @@ final class SynonymEntry {
 
     /** Whether a whole entry stays beside its synonyms. */
     boolean keepsItself() {
-        return (encoded().readVInt() & 1) == 0;
+        return (encoded(wholeOutput()).readVInt() & 1) == 0;
     }
 
     /** The words of each synonym of a whole entry. */
     List<List<String>> synonyms() {
-        ByteArrayDataInput encoded = encoded();
+        return synonymsIn(wholeOutput(), rules);
+    }
+
+    /** Given what the list's FST has for an entry. */
+    static List<List<String>> synonymsIn(BytesRef output, SynonymMap rules) {
+        ByteArrayDataInput encoded = encoded(output);
         List<List<String>> synonyms = new ArrayList<>();
-        for (int left = encoded.readVInt() >>> 1; left > 0; left--) {
-            String synonym = rules.words.get(encoded.readVInt(), new BytesRef()).utf8ToString();
-            synonyms.add(List.of(synonym.split(SEPARATOR, -1)));
-        }
+        for (int left = encoded.readVInt() >>> 1; left > 0; left--)
+            synonyms.add(wordsOf(rules.words.get(encoded.readVInt(), new BytesRef()).utf8ToString()));
         return synonyms;
     }
 
+    static List<String> wordsOf(String entry) {
+        return List.of(entry.split(SEPARATOR, -1));
+    }
+
+    private BytesRef wholeOutput() {
+        return rules.fst.outputs.add(output, arc.nextFinalOutput());
+    }
+
     /** Twice the number of synonyms, plus 1 if they replace the entry, and then the number of each in the list's words. */
-    private ByteArrayDataInput encoded() {
-        BytesRef bytes = rules.fst.outputs.add(output, arc.nextFinalOutput());
+    private static ByteArrayDataInput encoded(BytesRef bytes) {
         return new ByteArrayDataInput(bytes.bytes, bytes.offset, bytes.length);
     }
 }

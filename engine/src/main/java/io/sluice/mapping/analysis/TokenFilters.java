@@ -44,6 +44,9 @@ final class TokenFilters {
     private static final int MAX_SHINGLE_SIZE = 20;
     private static final int MAX_JOINT_LENGTH = 16;
 
+    /** On a graph, for a step that only renumbers, drops or joins words which a phrase can ask for as they are. */
+    private static final UnaryOperator<TokenStream> LEFT_OUT = UnaryOperator.identity();
+
     private enum TypeMode {
         INCLUDE,
         EXCLUDE
@@ -76,7 +79,7 @@ final class TokenFilters {
             }
             case "apostrophe" -> other(ApostropheFilter::new);
             case "reverse" -> other(ReverseStringFilter::new);
-            case "flatten_graph" -> other(FlattenGraphFilter::new).with(Trait.KEEPS_GRAPH);
+            case "flatten_graph" -> other(FlattenGraphFilter::new).with(Trait.KEEPS_GRAPH).onGraph(LEFT_OUT);
             case "keyword_repeat" -> other(KeywordRepeatFilter::new).with(Trait.MULTIPLIES);
             case "remove_duplicates" -> duplicates();
             case "porter_stem" -> other(PorterStemFilter::new);
@@ -96,7 +99,8 @@ final class TokenFilters {
                 options.require("types");
                 Set<String> types = Set.copyOf(options.texts("types"));
                 boolean keeps = options.choice("mode", TypeMode.INCLUDE) == TypeMode.INCLUDE;
-                yield other(in -> new TypeTokenFilter(in, types, keeps)).with(Trait.SHIFTS_NODES);
+                UnaryOperator<TokenStream> byType = in -> new TypeTokenFilter(in, types, keeps);
+                yield other(byType).with(Trait.SHIFTS_NODES).onGraph(tokenByToken(byType));
             }
             case "phonetic" ->
                 other(PhoneticFilter.read(options)).with(Trait.MULTIPLIES).with(Trait.TRANSLITERATES);
@@ -113,11 +117,11 @@ final class TokenFilters {
             case "edge_ngram" -> grams(Grams.ofEdges(options), options, EdgeNGramTokenFilter::new);
             case "ngram" -> grams(Grams.of(options, maxNgramDiff), options, NGramTokenFilter::new);
             case "shingle" ->
-                shingle(options, maxShingleDiff).with(Trait.MULTIPLIES).with(Trait.SHIFTS_NODES);
+                shingle(options, maxShingleDiff).with(Trait.MULTIPLIES).with(Trait.SHIFTS_NODES).onGraph(LEFT_OUT);
             case "unique" ->
                 options.flag("only_on_same_position", false)
                         ? duplicates()
-                        : other(UniqueFilter::new).with(Trait.KEEPS_TOKENS).with(Trait.SHIFTS_NODES);
+                        : other(UniqueFilter::new).with(Trait.KEEPS_TOKENS).with(Trait.SHIFTS_NODES).onGraph(LEFT_OUT);
             case "stemmer_override" -> stemmerOverride(options).with(Trait.MULTIPLIES);
             case "pattern_replace" ->
                 normalizing(
@@ -127,13 +131,9 @@ final class TokenFilters {
                         .with(Trait.METERED);
             case "pattern_capture" ->
                 other(CaptureFilter.read(options)).with(Trait.METERED).with(Trait.MULTIPLIES);
-            case "word_delimiter" ->
-                other(WordDelimiters.flat(options)).with(Trait.MULTIPLIES).with(Trait.SHIFTS_NODES);
+            case "word_delimiter" -> WordDelimiters.flat(options).with(Trait.MULTIPLIES).with(Trait.SHIFTS_NODES);
             case "word_delimiter_graph" ->
-                other(WordDelimiters.graph(options))
-                        .with(Trait.SPLITS)
-                        .with(Trait.MULTIPLIES)
-                        .with(Trait.BRANCHES);
+                WordDelimiters.graph(options).with(Trait.SPLITS).with(Trait.MULTIPLIES).with(Trait.BRANCHES);
             case "synonym" -> synonyms(options, before, false, edition).with(Trait.MULTIPLIES);
             case "synonym_graph" ->
                 synonyms(options, before, true, edition).with(Trait.MULTIPLIES).with(Trait.BRANCHES);
@@ -239,12 +239,19 @@ final class TokenFilters {
         options.onlyDefault("format", "solr");
         SynonymMap map = SynonymRules.read(options, before, edition);
         if (map.fst == null) return other(UnaryOperator.identity());
-        UnaryOperator<TokenStream> wrap = in -> graph ? new SynonymsFilter(in, map) : new SynonymFilter(in, map, false);
-        return new Filter(Kind.SYNONYMS, wrap, UnaryOperator.identity()).with(Trait.ADDS_SYNONYMS);
+        var widths = new SynonymWidths(map);
+        UnaryOperator<TokenStream> asGraph = in -> new SynonymsFilter(in, map, widths);
+        return new Filter(Kind.SYNONYMS, graph ? asGraph : in -> new SynonymFilter(in, map, false), UnaryOperator.identity())
+                .with(Trait.ADDS_SYNONYMS)
+                .onGraph(asGraph);
     }
 
     private static Filter duplicates() {
         return other(DuplicatesFilter::new).with(Trait.KEEPS_POSITION).with(Trait.DROPS);
+    }
+
+    static UnaryOperator<TokenStream> tokenByToken(UnaryOperator<TokenStream> wrap) {
+        return in -> new TokenByTokenFilter(in, wrap);
     }
 
     static Filter dropping(Predicate<CharTermAttribute> unwanted) {

@@ -1,5 +1,7 @@
 package io.sluice.mapping.analysis;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
 
@@ -10,6 +12,10 @@ public final class WholeGraph {
 
     private static final ScopedValue<WholeGraph> WANTED = ScopedValue.newInstance();
 
+    /** What one list of synonyms has made of the text. */
+    private record Expansion(SynonymWidths widths, List<SynonymPaths.Token> tokens) {}
+
+    private final List<Expansion> expansions = new ArrayList<>();
     private boolean mended;
 
     public <T, E extends Exception> T during(ScopedValue.CallableOp<T, E> analysis) throws E {
@@ -23,13 +29,35 @@ public final class WholeGraph {
 
     /** Whether the token would have been dropped. */
     public static boolean isDropped(TypeAttribute token) {
-        return token.type().equals(DROPPED) || token.type().equals(DROPPED_SYNONYM);
+        return isDropped(token.type());
+    }
+
+    public static boolean isDropped(String type) {
+        return type.equals(DROPPED) || type.equals(DROPPED_SYNONYM);
     }
 
     /** Whether a rule has added the token, so that it is no form of the text's own words. */
     public static boolean isSynonym(TypeAttribute token) {
-        return token.type().equals(SynonymGraphFilter.TYPE_SYNONYM)
-                || token.type().equals(DROPPED_SYNONYM);
+        return isSynonym(token.type());
+    }
+
+    public static boolean isSynonym(String type) {
+        return type.equals(SynonymGraphFilter.TYPE_SYNONYM) || type.equals(DROPPED_SYNONYM);
+    }
+
+    /** The greatest of the {@link SynonymWidths} of the text's words and their synonyms, or else of any word. */
+    int widestSynonym(boolean ofAnyWord) {
+        int widest = 0;
+        for (Expansion list : expansions) {
+            if (ofAnyWord) widest = Math.max(widest, list.widths().widest());
+            for (SynonymPaths.Token token : list.tokens())
+                if (token.word() != null) widest = Math.max(widest, list.widths().of(token.word()));
+        }
+        return widest;
+    }
+
+    static void onSynonyms(SynonymWidths widths, List<SynonymPaths.Token> tokens) {
+        WANTED.get().expansions.add(new Expansion(widths, tokens));
     }
 
     static void markDropped(TypeAttribute token) {

@@ -1,6 +1,7 @@
 package io.sluice.mapping.analysis;
 
 import io.sluice.json.JsonOptions;
+import io.sluice.mapping.analysis.Chain.Filter;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -19,22 +20,24 @@ final class WordDelimiters {
 
     private WordDelimiters() {}
 
-    static UnaryOperator<TokenStream> graph(JsonOptions options) {
+    static Filter graph(JsonOptions options) {
         int flags = flags(options)
                 | (options.flag("ignore_keywords", false) ? WordDelimiterGraphFilter.IGNORE_KEYWORDS : 0);
         boolean adjustOffsets = options.flag("adjust_offsets", true);
         byte[] types = types(options);
         var protectedWords = new CharArraySet(options.words("protected_words"), false);
-        return in -> new WordDelimiterGraphFilter(in, adjustOffsets, types, flags, protectedWords);
+        UnaryOperator<TokenStream> wrap = in -> new WordDelimiterGraphFilter(in, adjustOffsets, types, flags, protectedWords);
+        return TokenFilters.other(wrap).onGraph(TokenFilters.tokenByToken(wrap));
     }
 
     // OpenSearch's [word_delimiter] is Lucene's deprecated filter, which has the same flags.
     @SuppressWarnings("deprecation")
-    static UnaryOperator<TokenStream> flat(JsonOptions options) {
+    static Filter flat(JsonOptions options) {
         int flags = flags(options);
         byte[] types = types(options);
         var protectedWords = new CharArraySet(options.words("protected_words"), false);
-        return in -> new WordDelimiterFilter(in, types, flags, protectedWords);
+        return TokenFilters.other(in -> new WordDelimiterFilter(in, types, flags, protectedWords))
+.onGraph(TokenFilters.tokenByToken(in -> new WordDelimiterGraphFilter(in, true, types, flags, protectedWords)));
     }
 
     private static int flags(JsonOptions options) {

@@ -2,6 +2,7 @@ package io.sluice.query.text;
 
 import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.Trait;
+import io.sluice.mapping.analysis.Untangled;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedTerms;
 import io.sluice.mapping.field.MappedText;
@@ -43,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lucene's walk over analyzed text, with each term looked up as its field's type demands. That usual reading finds what OpenSearch does.
- * Where it can miss, a {@link WordGraph} and an {@link IndexedText} are searched beside it. Used once.
+ * Where it can miss, a {@link WordGraph}, an {@link IndexedText} and an {@link UntangledPhrase} are searched beside it. Used once.
  */
 final class FieldQueryBuilder extends QueryBuilder {
     /** In hundreds of fields it takes long enough to outlast a search. */
@@ -97,11 +98,21 @@ final class FieldQueryBuilder extends QueryBuilder {
                 ? createPhraseQuery(field.name(), text, slop)
                 : createBooleanQuery(field.name(), text, matcher.operator());
         if (query == null) return null;
-        if (type == MatchType.PHRASE_PREFIX) return PhrasePrefixQuery.from(query, matcher.maxExpansions());
+        if (type == MatchType.PHRASE_PREFIX) query = PhrasePrefixQuery.from(query, matcher.maxExpansions());
+        if (type.isPhrase()) return withUntangled(query, text, slop);
         // Among synonyms of several words, OpenSearch does not ask whether the last word is finished.
         return type == MatchType.BOOL_PREFIX && field instanceof MappedTerms && (sawGraph || endsInAToken(text))
                 ? withLastWord(query, this::asPrefix)
                 : query;
+    }
+
+    private Query withUntangled(Query phrase, String text, int slop) {
+        if (group.size() > 1 || !(field instanceof MappedText words) || !hasPositions(field)) return phrase;
+        QueryScope scope = matcher.scope();
+        Query missed = scope.meter()
+                .run(() -> scope.further(() ->
+                        new UntangledPhrase(scope, words, analyzer, slop, phraseExpansions).beyond(phrase, text)));
+        return missed == null ? phrase : Queries.best(List.of(phrase, new FurtherReading(missed)), 0);
     }
 
     /** For the text before a {@code *}. Its last word is a prefix, and so is each synonym of that. Null if it has no terms. */
@@ -134,7 +145,20 @@ final class FieldQueryBuilder extends QueryBuilder {
                 : matcher.scope().further(() -> clauses.counting(() -> mended(graph, operator, quoted, slop)));
         if (usual == null) return mended;
         PhraseQuery own = ifMissed(text, graph, quoted, slop);
-        return quoted ? anyPhrase(usual, mended, own) : Readings.of(usual, mended, own);
+        if (quoted) return anyPhrase(usual, mended, own);
+        return WordGraph.isTangledBy(analyzer) ? withUntangled(usual, text, operator, own) : Readings.of(usual, mended, own);
+    }
+
+    /** The words of a text whose synonyms the query's own filters tangle. The further reading scores as one word. */
+    private Query withUntangled(Query usual, String text, BooleanClause.Occur operator, @Nullable PhraseQuery own) {
+        Analyzer untangled = Untangled.of(analyzer);
+        WordGraph graph = untangled == null ? null : WordGraph.of(untangled, field.name(), text, matcher.scope());
+        if (graph == null || !graph.isMisreadBy(analyzer)) return Readings.of(usual, null, own);
+        boolean usualSawGraph = sawGraph;
+        Query words = matcher.scope().further(() -> clauses.counting(() -> mended(graph, operator, false, 0)));
+        sawGraph = usualSawGraph;
+        int terms = graph.stretches().stream().mapToInt(Wording::termsIn).sum();
+        return Readings.of(usual, words, 1f / Math.max(2, terms), own);
     }
 
     /** Going by position mixes the words of synonyms, and can miss the very word that was typed. So whole forms are searched too. */

@@ -1,5 +1,8 @@
 package io.sluice.query.text;
 
+import io.sluice.query.clause.Queries;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BooleanClause.Occur;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.query.phrase.PhrasePrefixQuery;
 import io.sluice.query.phrase.SpanChainQuery;
@@ -78,7 +81,23 @@ record GraphPhrase(QueryScope scope, String field, int slop, int expansions) {
 
     Query build(List<List<Wording>> stretches) {
         List<List<Wording>> worded = trimmed(stretches);
-        return worded.isEmpty() ? MatchNoDocsQuery.INSTANCE : chain(worded);
+        return worded.isEmpty() ? MatchNoDocsQuery.INSTANCE : new SpanChainQuery(field, ways(worded), slop);
+    }
+
+    /** The words of one wording of each stretch, wherever a document has them. */
+    Query anywhere(List<List<Wording>> stretches) {
+        var all = new BooleanQuery.Builder();
+        for (List<Way> stretch : ways(stretches)) {
+            List<Query> any = new ArrayList<>();
+            for (Way way : stretch) {
+                var words = new BooleanQuery.Builder();
+                for (List<SpanQuery> forms : way.positions())
+                    if (!forms.isEmpty()) words.add(Queries.any(List.copyOf(forms)), Occur.MUST);
+                any.add(words.build());
+            }
+            if (!SpanChainQuery.forms(List.of(stretch)).isEmpty()) all.add(Queries.any(any), Occur.MUST);
+        }
+        return all.build();
     }
 
     /**
@@ -135,7 +154,7 @@ record GraphPhrase(QueryScope scope, String field, int slop, int expansions) {
     }
 
     /** Stop words at the ends of the phrase ask for nothing. */
-    private static List<List<Wording>> trimmed(List<List<Wording>> stretches) {
+    static List<List<Wording>> trimmed(List<List<Wording>> stretches) {
         List<List<Wording>> rest =
                 new ArrayList<>(stretches.stream().dropWhile(GraphPhrase::isGap).toList());
         while (!rest.isEmpty() && isGap(rest.getLast())) rest.removeLast();
@@ -156,7 +175,7 @@ record GraphPhrase(QueryScope scope, String field, int slop, int expansions) {
         return stretch.stream().allMatch(Wording::isGap);
     }
 
-    private SpanChainQuery chain(List<List<Wording>> stretches) {
+    private List<List<Way>> ways(List<List<Wording>> stretches) {
         List<List<Way>> chain = new ArrayList<>();
         for (List<Wording> stretch : stretches) {
             boolean endsInPrefix = expansions > 0 && chain.size() == stretches.size() - 1;
@@ -165,7 +184,7 @@ record GraphPhrase(QueryScope scope, String field, int slop, int expansions) {
             SpanChainQuery.forms(List.of(ways)).forEach(_ -> scope.countClause());
             chain.add(ways);
         }
-        return new SpanChainQuery(field, chain, slop);
+        return chain;
     }
 
     private Way way(Wording wording, boolean endsInPrefix) {

@@ -14,6 +14,7 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.SynonymQuery;
 import org.apache.lucene.search.TermQuery;
 import org.jspecify.annotations.Nullable;
 
@@ -24,22 +25,29 @@ import org.jspecify.annotations.Nullable;
 final class Readings extends Query {
     final Query usual;
     private final @Nullable Query mended;
+    private final float mendedBoost;
     private final @Nullable PhraseQuery indexed;
 
     /**
      * @param usual as Lucene reads it
      * @param mended by its {@link WordGraph}
+     * @param mendedBoost below 1 if that reading should only add hits, and leave the scores of the others
      * @param indexed as an {@link IndexedText}
      */
-    private Readings(Query usual, @Nullable Query mended, @Nullable PhraseQuery indexed) {
+    private Readings(Query usual, @Nullable Query mended, float mendedBoost, @Nullable PhraseQuery indexed) {
+        this.mendedBoost = mendedBoost;
         this.usual = usual;
         this.mended = mended;
         this.indexed = indexed;
     }
 
     static Query of(Query usual, @Nullable Query mended, @Nullable PhraseQuery indexed) {
+        return of(usual, mended, 1, indexed);
+    }
+
+    static Query of(Query usual, @Nullable Query mended, float mendedBoost, @Nullable PhraseQuery indexed) {
         Query other = usual.equals(mended) ? null : mended;
-        return other == null && indexed == null ? usual : new Readings(usual, other, indexed);
+        return other == null && indexed == null ? usual : new Readings(usual, other, mendedBoost, indexed);
     }
 
     /** It scores as one word, so that it adds hits and leaves the scores of the others. */
@@ -53,12 +61,12 @@ final class Readings extends Query {
 
     /** Changes those that are made of clauses. */
     Query withEach(UnaryOperator<Query> change, boolean keepIndexed) {
-        return of(change.apply(usual), mended == null ? null : change.apply(mended), keepIndexed ? indexed : null);
+        return of(change.apply(usual), mended == null ? null : change.apply(mended), mendedBoost, keepIndexed ? indexed : null);
     }
 
     private Query plain() {
         List<Query> any = new ArrayList<>(List.of(usual));
-        if (mended != null && !addsNothing(mended)) any.add(new FurtherReading(mended));
+        if (mended != null && !addsNothing(mended)) any.add(Queries.boost(new FurtherReading(mended), mendedBoost));
         if (indexed != null && !addsNothing(indexed)) any.add(asFurtherReading(indexed));
         return Queries.best(any, 0);
     }
@@ -69,6 +77,10 @@ final class Readings extends Query {
                 || words.getMinimumNumberShouldMatch() > 1
                 || words.clauses().stream().anyMatch(BooleanClause::isRequired)) return false;
         Collection<Query> enough = words.getClauses(BooleanClause.Occur.SHOULD);
+        // Tangled or not, a list of single words has every word of every form.
+        if (mendedBoost < 1
+                && other.equals(mended)
+                && enough.stream().allMatch(word -> word instanceof TermQuery || word instanceof SynonymQuery)) return true;
         return switch (other) {
             case PhraseQuery phrase ->
                 Stream.of(phrase.getTerms()).map(TermQuery::new).anyMatch(enough::contains);

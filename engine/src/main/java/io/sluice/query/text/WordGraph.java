@@ -63,6 +63,7 @@ final class WordGraph {
     private boolean cut;
     private boolean hasGaps;
     private boolean branches;
+    private boolean hasSynonyms;
     private boolean lostAWord;
 
     private WordGraph() {}
@@ -86,6 +87,36 @@ final class WordGraph {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** The graph of an analyzer that {@link io.sluice.mapping.analysis.Untangled} has given. */
+    static WordGraph of(Analyzer untangled, String field, String text, QueryScope scope) {
+        scope.meter().addText(untangled, text.length());
+        try (TokenStream tokens = new QueryTokens(untangled.tokenStream(field, text), scope, 1, false)) {
+            var whole = new WholeGraph();
+            WordGraph graph = whole.during(() -> read(tokens));
+            graph.cut = whole.wasMended();
+            graph.findStretches(scope.meter());
+            return graph;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    boolean hasSynonyms() {
+        return hasSynonyms;
+    }
+
+    /** Whether the analyzer adds synonyms, and has a step that mixes their paths. */
+    static boolean isTangledBy(Analyzer analyzer) {
+        return Trait.ADDS_SYNONYMS.isOf(analyzer)
+                && (Trait.TANGLES_PATHS.isOf(analyzer) || Trait.SHIFTS_NODES.isOf(analyzer));
+    }
+
+    /** Whether an analyzer that tangles can get this graph wrong. A row of single words survives all but the steps that move them. */
+    boolean isMisreadBy(Analyzer tangling) {
+        boolean isRow = stretches.stream().flatMap(List::stream).allMatch(way -> way.positions().size() == 1);
+        return hasSynonyms && (branches || cut || !isRow || Trait.SHIFTS_NODES.isOf(tangling) || Trait.SPLITS.isOf(tangling));
     }
 
     /** False if some stretch has words, but no whole path. Such a graph is not searched. */
@@ -133,6 +164,7 @@ final class WordGraph {
             Link link = graph.link(node, to);
             boolean own = !WholeGraph.isSynonym(type);
             link.own |= own;
+            graph.hasSynonyms |= !own;
             graph.branches |= to > node + 1;
             graph.hasGaps |= increment.getPositionIncrement() > 1 || WholeGraph.isDropped(type);
             if (WholeGraph.isDropped(type)) continue;

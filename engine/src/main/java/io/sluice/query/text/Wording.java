@@ -17,6 +17,14 @@ record Wording(List<List<String>> positions) {
         return (int) positions.stream().filter(forms -> !forms.isEmpty()).count();
     }
 
+    /** All the forms at all their positions. */
+    static int termsIn(List<Wording> wordings) {
+        return wordings.stream()
+                .flatMap(wording -> wording.positions.stream())
+                .mapToInt(List::size)
+                .sum();
+    }
+
     boolean isGap() {
         return words() == 0;
     }

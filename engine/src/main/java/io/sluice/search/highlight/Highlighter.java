@@ -17,6 +17,9 @@ import io.sluice.query.limit.RequestWork;
 import io.sluice.search.request.Highlight;
 import io.sluice.source.SourcePaths;
 import java.io.IOException;
+import io.sluice.query.clause.Queries;
+import io.sluice.query.text.UntangledPhraseQuery;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,7 +60,7 @@ public final class Highlighter {
         }
     };
 
-    private record Target(MappedField field, Highlight options, Query wanted) {}
+    private record Target(MappedField field, Highlight options, Query wanted, List<UntangledPhraseQuery> phrases) {}
 
     private final Schema schema;
     private final Map<String, Target> targets = new LinkedHashMap<>();
@@ -66,19 +69,22 @@ public final class Highlighter {
     public Highlighter(List<Highlight> highlights, Schema schema, Function<@Nullable JsonNode, Query> compiler) {
         this.schema = schema;
         record Wanted(@Nullable JsonNode query, boolean anyField) {}
-        Map<Wanted, Query> compiled = new HashMap<>();
+        record Compiled(Query wanted, List<UntangledPhraseQuery> phrases) {}
+        Map<Wanted, Compiled> compiled = new HashMap<>();
         int fieldsAtOnce = 1
                 + highlights.stream()
                         .mapToInt(options -> options.matchedFields().size())
                         .max()
                         .orElse(0);
         for (Highlight options : highlights) {
-            Query wanted = compiled.computeIfAbsent(
-                    new Wanted(options.query(), !options.requireFieldMatch()),
-                    key -> WantedText.of(compiler.apply(key.query()), key.anyField(), fieldsAtOnce));
+            Compiled made = compiled.computeIfAbsent(new Wanted(options.query(), !options.requireFieldMatch()), key -> {
+                Query query = compiler.apply(key.query());
+                return new Compiled(
+                        WantedText.of(query, key.anyField(), fieldsAtOnce), WantedText.untangledPhrasesOf(query));
+            });
             for (MappedField field : schema.fieldsMatching(options.pattern())) {
                 if (field instanceof MappedTerms
-                        && targets.put(field.name(), new Target(field, options, wanted)) == null)
+                        && targets.put(field.name(), new Target(field, options, made.wanted(), made.phrases())) == null)
                     RequestWork.claim(BYTES_FOR_A_TARGET);
             }
         }
@@ -111,7 +117,9 @@ public final class Highlighter {
                         "a hit's [" + target.field().name() + "] has more than the " + MAX_TEXT_LENGTH
                                 + " characters that can be highlighted");
             }
-            Passage[] matches = AnalysisMeter.forTexts(_ -> check.run()).run(() -> matches(target, text, check));
+            AnalysisMeter meter = AnalysisMeter.forTexts(_ -> check.run());
+            Passage[] usual = meter.run(() -> matches(target, target.wanted(), text, check));
+            Passage[] matches = usual.length > 0 ? usual : untangledMatches(target, tree, text, check);
             int perMatch = LENGTH_PER_MATCH
                     + target.options().preTag().length()
                     + target.options().postTag().length();
@@ -140,10 +148,23 @@ public final class Highlighter {
         return field instanceof MappedKeyword keyword && keyword.isTooLong(value.asText()) ? null : value.asText();
     }
 
-    private Passage[] matches(Target target, String text, Runnable check) throws IOException {
+    /** Their words may lie apart in the index, so they are marked only where nothing else is, and the source has the phrase. */
+    private Passage[] untangledMatches(Target target, JsonNode source, String text, Runnable check) throws IOException {
+        List<Query> wanted = new ArrayList<>();
+        for (UntangledPhraseQuery phrase : target.phrases()) {
+            if (!phrase.field().equals(target.field().name())) continue;
+            Query words = phrase.wantedIn(source, AnalysisMeter.forTexts(_ -> check.run()));
+            if (words != null) wanted.add(words);
+        }
+        if (wanted.isEmpty()) return new Passage[0];
+        Query any = WantedText.of(Queries.any(wanted), false, 1);
+        return AnalysisMeter.forTexts(_ -> check.run()).run(() -> matches(target, any, text, check));
+    }
+
+    private Passage[] matches(Target target, Query wanted, String text, Runnable check) throws IOException {
         Highlight options = target.options();
         try (Analyzer ofFields = schema.offsetAnalyzer();
-                Analyzer analyzer = new CandidateLimit(ofFields, target.wanted(), check)) {
+                Analyzer analyzer = new CandidateLimit(ofFields, wanted, check)) {
             UnifiedHighlighter.Builder builder = UnifiedHighlighter.builderWithoutSearcher(analyzer)
                     .withBreakIterator(WholeBreakIterator::new)
                     .withFormatter(UNFORMATTED)
@@ -151,7 +172,7 @@ public final class Highlighter {
                     .withMaskedFieldsFunc(_ -> Set.copyOf(options.matchedFields()));
             if (!options.requireFieldMatch()) builder.withFieldMatcher(_ -> true);
             Object found = new StoppableHighlighter(builder, check)
-                    .highlightWithoutSearcher(target.field().name(), target.wanted(), text, MAX_TEXT_LENGTH);
+                    .highlightWithoutSearcher(target.field().name(), wanted, text, MAX_TEXT_LENGTH);
             return found instanceof Passage[] passages ? passages : new Passage[0];
         }
     }

@@ -8,6 +8,7 @@ import io.sluice.index.document.StoredDocument;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.json.Json;
 import io.sluice.json.JsonSize;
+import io.sluice.mapping.NestedPlace;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.OptionalLimit;

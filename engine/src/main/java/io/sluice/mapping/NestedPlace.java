@@ -1,10 +1,8 @@
-package io.sluice.search.lucene;
+package io.sluice.mapping;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sluice.index.document.Families;
 import io.sluice.json.RawJson;
-import io.sluice.mapping.Descent;
-import io.sluice.mapping.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param root the root's document, in the segment
  * @param steps outermost first
  */
-record NestedPlace(int root, List<Step> steps) {
+public record NestedPlace(int root, List<Step> steps) {
     /** @param field the path from the object of the step before */
-    record Step(String field, int offset) {}
+    public record Step(String field, int offset) {}
 
     /** Null for a root. */
-    static @Nullable NestedPlace of(LeafReader segment, int doc, Schema schema) throws IOException {
+    public static @Nullable NestedPlace of(LeafReader segment, int doc, Schema schema) throws IOException {
         Families families = Descent.familiesOf(segment);
         if (families == null || families.roots().get(doc)) return null;
         List<Step> steps = new ArrayList<>();
@@ -42,7 +40,7 @@ record NestedPlace(int root, List<Step> steps) {
     }
 
     /** A source with nothing but this object, at its full path, which is how filters, fields and highlights name its values. */
-    byte[] alone(byte[] source) {
+    public byte[] alone(byte[] source) {
         if (source.length == 0) return source;
         RawJson object = RawJson.ofValid(source);
         for (Step step : steps) {
@@ -55,7 +53,7 @@ record NestedPlace(int root, List<Step> steps) {
     }
 
     /** The object in what a filter has left of {@link #alone}. */
-    byte[] unwrapped(byte[] filtered) {
+    public byte[] unwrapped(byte[] filtered) {
         RawJson object = RawJson.ofValid(filtered);
         for (String name : names()) object = object.members().getOrDefault(name, RawJson.of("{}"));
         return object.toBytes();
@@ -81,7 +79,7 @@ record NestedPlace(int root, List<Step> steps) {
         }
     }
 
-    void writeTo(JsonGenerator json) throws IOException {
+    public void writeTo(JsonGenerator json) throws IOException {
         for (Step step : steps) {
             json.writeObjectFieldStart("_nested");
             json.writeStringField("field", step.field());

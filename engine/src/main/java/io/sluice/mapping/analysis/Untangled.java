@@ -1,0 +1,72 @@
+package io.sluice.mapping.analysis;
+
+import io.sluice.mapping.analysis.Chain.Filter;
+import io.sluice.mapping.analysis.Chain.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.lucene.analysis.Analyzer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An analyzer's <i>untangled</i> form makes the same terms, but as a {@link WholeGraph} whose paths are the ways to say the text. Each
+ * step that would mix those paths is replaced by its {@link Filter#onGraph}. Nothing is ever indexed by it.
+ */
+public final class Untangled {
+    /** For a chain that can put two neighbouring words any distance apart. */
+    public static final int ANY_DISTANCE = 1 << 20;
+
+    private Untangled() {}
+
+    /** Null if it has a step that cannot work on a graph. It must be run {@linkplain WholeGraph#during as a whole graph}. */
+    public static @Nullable Analyzer of(Analyzer analyzer) {
+        return analyzer instanceof Chain.Built custom ? custom.untangled() : analyzer;
+    }
+
+    static @Nullable Chain of(Chain chain) {
+        List<Filter> filters = new ArrayList<>();
+        boolean branched = false;
+        for (Filter filter : chain.filters()) {
+            if (branched && filter.onGraph() == null && filter.traits().contains(Trait.SHIFTS_NODES)) return null;
+            branched |= filter.kind() == Kind.SYNONYMS || filter.traits().contains(Trait.SPLITS);
+            filters.add(new Filter(
+                    filter.kind(),
+                    Objects.requireNonNullElse(filter.onGraph(), filter.wrap()),
+                    filter.normalize(),
+                    null,
+                    filter.traits()));
+        }
+        return new Chain(chain.charFilters(), chain.tokenizer(), filters, chain.traits());
+    }
+
+    /**
+     * How far the synonyms of an index's analyzer can move a word of this phrase from its neighbour in a document. An index stores one
+     * position for a token, and not where its path goes on. It is 0 if they cannot, or if the analyzer has no untangled form.
+     *
+     * @param otherWords whether the phrase is also searched in words that this analyzer may not make of it
+     */
+    public static int displacement(Analyzer indexing, String phrase, boolean otherWords, AnalysisMeter meter) {
+        if (!(indexing instanceof Chain.Built custom) || !custom.has(Trait.ADDS_SYNONYMS)) return 0;
+        Analyzer untangled = custom.untangled();
+        if (untangled == null) return 0;
+        var graph = new WholeGraph();
+        var _ = graph.during(() -> AnalyzedWord.of(untangled, phrase, meter));
+        List<Filter> steps = custom.chain().filters().stream()
+                .filter(Untangled::movesWords)
+                .toList();
+        if (steps.size() == 1) {
+            int width = graph.widestSynonym(otherWords);
+            return width > 1 ? width : 0;
+        }
+        // [synonym] lays its words over those that follow, and a later step may then set them all in a row.
+        boolean overlays = steps.subList(0, steps.size() - 1).stream()
+                .anyMatch(step -> step.kind() == Kind.SYNONYMS && !step.traits().contains(Trait.BRANCHES));
+        return graph.widestSynonym(otherWords) > 0 || (overlays && graph.widestSynonym(true) > 1) ? ANY_DISTANCE : 0;
+    }
+
+    private static boolean movesWords(Filter step) {
+        Set<Trait> traits = step.traits();
+        return step.kind() == Kind.SYNONYMS || traits.contains(Trait.SHIFTS_NODES) || traits.contains(Trait.SPLITS);
+    }
+}

@@ -1,0 +1,112 @@
+package io.sluice.query.text;
+
+import io.sluice.mapping.analysis.AnalysisMeter;
+import io.sluice.mapping.analysis.AnalyzedWord;
+import io.sluice.mapping.analysis.WholeGraph;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.apache.lucene.analysis.Analyzer;
+import org.jspecify.annotations.Nullable;
+
+/** One value of a document as a token graph, with the synonyms that indexing adds. A phrase is looked for along its paths. */
+final class DocumentGraph {
+    /** @param word null if it is dropped */
+    private record Edge(int to, @Nullable String word, boolean synonym) {}
+
+    /** By the node that they leave. */
+    private final List<List<Edge>> edges = new ArrayList<>();
+
+    /** The nodes between two words of a synonym. No phrase begins or ends there, or {@code apple tv} would find {@code ny tv}. */
+    private final BitSet insideASynonym = new BitSet();
+
+    private final AnalysisMeter meter;
+
+    /** @param untangled see {@link io.sluice.mapping.analysis.Untangled} */
+    DocumentGraph(Analyzer untangled, String text, AnalysisMeter meter) {
+        this.meter = meter;
+        var ownNodes = new BitSet();
+        int node = -1;
+        for (AnalyzedWord token : new WholeGraph().during(() -> AnalyzedWord.of(untangled, text, meter))) {
+            node = Math.max(0, node + token.increment());
+            int to = node + token.span();
+            while (edges.size() <= to) edges.add(new ArrayList<>(1));
+            boolean synonym = WholeGraph.isSynonym(token.type());
+            edges.get(node).add(new Edge(to, WholeGraph.isDropped(token.type()) ? null : token.text(), synonym));
+            insideASynonym.set(node + 1, to);
+            if (synonym) continue;
+            ownNodes.set(node);
+            ownNodes.set(to);
+        }
+        insideASynonym.andNot(ownNodes);
+        for (int hole = 0; hole < edges.size() - 1; hole++) {
+            if (edges.get(hole).isEmpty()) edges.get(hole).add(new Edge(hole + 1, null, false));
+        }
+    }
+
+    /**
+     * Whether a path has one wording of each stretch, in their order.
+     *
+     * @param slop how many other words may come between them
+     * @param unfinished whether the last word is a prefix
+     */
+    boolean hasPhrase(List<List<Wording>> stretches, int slop, boolean unfinished) {
+        // By each node at which the words so far can end, the least slop that this takes.
+        TreeMap<Integer, Integer> ends = new TreeMap<>();
+        for (int node = 0; node < edges.size(); node++) if (!insideASynonym.get(node)) ends.put(node, 0);
+        for (int at = 0; at < stretches.size() && !ends.isEmpty(); at++) {
+            TreeMap<Integer, Integer> next = new TreeMap<>();
+            for (Wording wording : stretches.get(at))
+                follow(ends, wording, at == 0, slop, unfinished && at == stretches.size() - 1)
+                        .forEach((node, used) -> next.merge(node, used, Math::min));
+            ends = next;
+        }
+        return ends.keySet().stream().anyMatch(node -> !insideASynonym.get(node));
+    }
+
+    private TreeMap<Integer, Integer> follow(
+            TreeMap<Integer, Integer> starts, Wording wording, boolean begins, int slop, boolean unfinished) {
+        TreeMap<Integer, Integer> ends = starts;
+        for (int at = 0; at < wording.positions().size(); at++) {
+            if (slop > 0 && (at > 0 || !begins)) ends = withSkips(ends, slop);
+            ends = step(
+                    ends,
+                    matcherOf(
+                            wording.positions().get(at),
+                            unfinished && at == wording.positions().size() - 1));
+        }
+        return ends;
+    }
+
+    /** The gap of a stop word takes any one word, but not a synonym that stands for several. */
+    private static Predicate<Edge> matcherOf(List<String> forms, boolean isPrefix) {
+        if (forms.isEmpty()) return edge -> edge.word() == null || !edge.synonym();
+        return edge -> edge.word() != null
+                && (isPrefix ? forms.stream().anyMatch(edge.word()::startsWith) : forms.contains(edge.word()));
+    }
+
+    private TreeMap<Integer, Integer> step(TreeMap<Integer, Integer> starts, Predicate<Edge> matches) {
+        TreeMap<Integer, Integer> ends = new TreeMap<>();
+        starts.forEach((node, used) -> {
+            for (Edge edge : leaving(node)) if (matches.test(edge)) ends.merge(edge.to(), used, Math::min);
+        });
+        return ends;
+    }
+
+    private TreeMap<Integer, Integer> withSkips(TreeMap<Integer, Integer> starts, int slop) {
+        TreeMap<Integer, Integer> ends = new TreeMap<>(starts);
+        for (Map.Entry<Integer, Integer> at = ends.firstEntry(); at != null; at = ends.higherEntry(at.getKey())) {
+            if (at.getValue() == slop) continue;
+            for (Edge edge : leaving(at.getKey())) ends.merge(edge.to(), at.getValue() + 1, Math::min);
+        }
+        return ends;
+    }
+
+    private List<Edge> leaving(int node) {
+        meter.addSteps(1 + edges.get(node).size());
+        return edges.get(node);
+    }
+}

@@ -1,0 +1,26 @@
+package io.sluice.query.text;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.AnalysisMeter;
+import io.sluice.mapping.analysis.Untangled;
+import io.sluice.mapping.field.MappedText;
+import io.sluice.source.SourcePaths;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.lucene.analysis.Analyzer;
+
+/**
+ * A phrase that is looked for in a document's source, because synonyms may have moved its words apart in the index.
+ *
+ * @param unfinished whether its last word is a prefix
+ */
+record SourcePhrase(Schema schema, MappedText field, List<List<Wording>> stretches, int slop, boolean unfinished) {
+    boolean isIn(JsonNode source, AnalysisMeter meter) {
+        Analyzer untangled = Objects.requireNonNull(Untangled.of(field.analyzer()));
+        return SourcePaths.valuesAndNulls(source, schema.sourcePaths(field))
+                .flatMap(value -> Stream.ofNullable(field.indexedText(value)))
+                .anyMatch(text -> new DocumentGraph(untangled, text, meter).hasPhrase(stretches, slop, unfinished));
+    }
+}

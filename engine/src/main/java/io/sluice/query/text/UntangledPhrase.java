@@ -1,0 +1,70 @@
+package io.sluice.query.text;
+
+import io.sluice.mapping.analysis.Trait;
+import io.sluice.mapping.analysis.Untangled;
+import io.sluice.mapping.field.MappedText;
+import io.sluice.query.clause.FurtherReading;
+import io.sluice.query.limit.QueryScope;
+import java.util.List;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a phrase although filters tangle its synonyms. The query's side is mended by its {@link Untangled} analyzer. The index's side
+ * cannot be, since a stored position depends on the words around it. There the positions only name candidates, and the source decides.
+ *
+ * @param expansions how many terms the last word may be a prefix of, or 0 if it is a whole word
+ */
+record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, int slop, int expansions) {
+    /** A phrase is one clause however long it is, and must not be refused for the terms of its candidates. */
+    private static final int MOST_TERMS = 256;
+
+    /** The hits that the phrase's other readings miss. Null if they can miss none for that reason. */
+    @Nullable
+    Query beyond(Query found, String text) {
+        boolean tangles = WordGraph.isTangledBy(searching);
+        if (!tangles && !Trait.ADDS_SYNONYMS.isOf(field.analyzer())) return null;
+        Analyzer untangled = Untangled.of(searching);
+        if (untangled == null) return null;
+        WordGraph graph = WordGraph.of(untangled, field.name(), text, scope);
+        List<List<Wording>> stretches = graph.isMended() ? GraphPhrase.trimmed(graph.stretches()) : List.of();
+        int length = stretches.stream().mapToInt(UntangledPhrase::longest).sum();
+        if (length == 0) return null;
+        // An unfinished word can become one that a rule has.
+        boolean otherWords = expansions > 0 || (graph.hasSynonyms() && !searching.equals(field.analyzer()));
+        long displacement = length == 1 ? 0 : Untangled.displacement(field.analyzer(), text, otherWords, scope.meter());
+        if (displacement == 0 && !(tangles && graph.isMisreadBy(searching))) return null;
+        // The other readings are opened a second time.
+        for (int number = 1; number <= length; number++) scope.phrases().onToken(number, 1, 1);
+        List<List<Wording>> start = startOf(stretches);
+        boolean isCut = start.size() < stretches.size();
+        if (isCut && Untangled.of(field.analyzer()) == null) return null;
+        long reach = Math.min(Integer.MAX_VALUE, slop + displacement * length);
+        var words = new GraphPhrase(scope, field.name(), (int) reach, isCut ? 0 : expansions);
+        return new UntangledPhraseQuery(
+                field.name(),
+                new FurtherReading(displacement == Untangled.ANY_DISTANCE ? words.anywhere(start) : words.build(start)),
+                new FurtherReading(found),
+                displacement > 0 || isCut
+                        ? new SourcePhrase(scope.schema(), field, stretches, slop, expansions > 0)
+                        : null);
+    }
+
+    /** As much of a long phrase as candidates are found by. */
+    private static List<List<Wording>> startOf(List<List<Wording>> stretches) {
+        int end = 1;
+        for (int terms = Wording.termsIn(stretches.getFirst()); end < stretches.size(); end++) {
+            terms += Wording.termsIn(stretches.get(end));
+            if (terms > MOST_TERMS) break;
+        }
+        return stretches.subList(0, end);
+    }
+
+    private static int longest(List<Wording> stretch) {
+        return stretch.stream()
+                .mapToInt(wording -> wording.positions().size())
+                .max()
+                .orElse(0);
+    }
+}

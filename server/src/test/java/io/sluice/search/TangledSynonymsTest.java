@@ -1,0 +1,113 @@
+package io.sluice.search;
+
+import static io.sluice.search.SearchRig.ids;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.write.FakeCatalog;
+import io.sluice.index.IndexResources;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Phrases on real shards, under filters that tangle synonyms of several words. */
+final class TangledSynonymsTest {
+    private static final String MAPPINGS = """
+            {"_source": {"excludes": ["secret"]}, "properties": {
+              "title": {"type": "text", "copy_to": "all"}, "all": {"type": "text"}, "secret": {"type": "text"},
+              "code": {"type": "keyword", "fields": {"words": {"type": "text"}}},
+              "offers": {"type": "nested", "properties": {"name": {"type": "text"}, "seller": {"type": "keyword"}}}}}""";
+
+    @TempDir
+    Path root;
+
+    private SearchRig open(String indexing, String searching) throws IOException {
+        var catalog = new FakeCatalog(1, MAPPINGS);
+        catalog.replaceSettings("""
+                {"analysis": {"filter": {
+                   "same": {"type": "synonym_graph", "synonyms": ["ny, big apple, new york, new york city", "tv, television set"]},
+                   "plain": {"type": "synonym", "synonyms": ["ny, big apple, new york, new york city", "tv, television set"]}},
+                 "analyzer": {"default": {"tokenizer": "standard", "filter": ["%s"]},
+                   "default_search": {"tokenizer": "standard", "filter": ["%s"]}}}}""".formatted(indexing.replace(" ", "\", \""), searching.replace(" ", "\", \"")));
+        return new SearchRig(root, 2, new IndexResources(), catalog);
+    }
+
+    private static JsonNode search(SearchRig rig, String query, String rest) {
+        return rig.node("client").search("", "{'query': " + query + rest + "}");
+    }
+
+    private static List<String> find(SearchRig rig, String field, String text) {
+        return ids(search(rig, phrase(field, text), ""));
+    }
+
+    private static String phrase(String field, String text) {
+        return "{'match_phrase': {'%s': '%s'}}".formatted(field, text);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            same               ; same         ; new york tv ; ny tv                ; ny cheap tv
+            same flatten_graph ; same         ; york tv     ; new york tv          ; new york cheap tv
+            same flatten_graph ; lowercase    ; york tv     ; new york tv          ; big apple tv
+            stop               ; plain stop   ; tv in ny    ; television set in ny ; television set ny
+            unique             ; same unique  ; ny tv       ; new york city tv     ; tv new york city
+            shingle            ; same shingle ; new york tv ; ny tv                ; ny cheap tv
+            """)
+    void aPhraseFindsAndMarksItsText(String indexing, String searching, String text, String right, String wrong)
+            throws IOException {
+        try (SearchRig rig = open(indexing, searching)) {
+            rig.load("{'title': '" + right + "'}", "{'title': '" + wrong + "'}");
+            JsonNode answer =
+                    search(rig, phrase("title", text), ", 'explain': true, 'highlight': {'fields': {'title': {}}}");
+            assertThat(ids(answer)).containsExactly("0");
+            JsonNode hit = answer.at("/hits/hits/0");
+            assertThat(hit.at("/_explanation/value").asDouble())
+                    .isPositive()
+                    .isEqualTo(hit.path("_score").asDouble());
+            assertThat(hit.at("/highlight/title/0").asText()).contains("<em>");
+            assertThat(ids(search(rig, "{'bool': {'must_not': " + phrase("title", text) + "}}", "")))
+                    .containsExactly("1");
+            JsonNode counted = search(
+                    rig,
+                    "{'bool': {'filter': " + phrase("title", text) + "}}",
+                    ", 'size': 0, 'aggs': {'all': {'missing': {'field': 'code'}}}");
+            assertThat(counted.at("/aggregations/all/doc_count").asInt()).isOne();
+        }
+    }
+
+    @Test
+    void itIsLookedForInEachValueThatTheFieldWasMadeOf() throws IOException {
+        try (SearchRig rig = open("same flatten_graph", "same")) {
+            rig.load(
+                    "{'title': ['oak', 'new york tv'], 'secret': 'new york tv', 'code': 'new york tv'}",
+                    "{'title': ['new york', 'tv'], 'secret': 'new york old tv', 'code': 'new york old tv', 'other': 'york tv'}");
+            for (String field : List.of("title", "all", "secret", "code.words"))
+                assertThat(find(rig, field, "york tv")).as(field).containsExactly("0");
+        }
+    }
+
+    @Test
+    void aNestedObjectMustHaveItItself() throws IOException {
+        try (SearchRig rig = open("same flatten_graph", "same")) {
+            rig.load("{'offers': [{'name': 'new york old tv', 'seller': 'ann'}, {'name': 'new york tv', 'seller': 'bob'}]}");
+            String bySeller = "{'nested': {'path': 'offers', 'query': {'bool': {'must': ["
+                    + phrase("offers.name", "york tv") + ", {'term': {'offers.seller': '%s'}}]}}}}";
+            assertThat(ids(search(rig, bySeller.formatted("bob"), ""))).containsExactly("0");
+            assertThat(ids(search(rig, bySeller.formatted("ann"), ""))).isEmpty();
+        }
+    }
+
+    @Test
+    void aPhraseOfMoreWordsThanAQueryHasClausesIsCheckedToItsEnd() throws IOException {
+        var words = new StringBuilder("york tv");
+        for (int i = 0; i < 1_100; i++) words.append(" w").append(i);
+        try (SearchRig rig = open("same flatten_graph", "lowercase")) {
+            rig.load("{'title': 'new " + words + " end'}", "{'title': 'new " + words + " other end'}");
+            assertThat(find(rig, "title", words + " end")).containsExactly("0");
+        }
+    }
+}
