@@ -5,7 +5,11 @@ CONTROL=1 adds them only to the query, in its last filter.
 
 from harness import CONTROL, QUICK, Cluster, verdict
 
-RULES = ["ny, big apple, new york, new york city", "tv, television set", "big city, metro area"]
+RULES = [
+    "ny, big apple, new york, new york city",
+    "tv, television set",
+    "big city, metro area",
+]
 
 
 def phrase(text):

@@ -8,7 +8,7 @@
 
 **Fix.** The host in the node's address must be the same too. The port may differ.
 
-**What remains.** A clone with the same host, such as `127.0.0.1`, [still passes](../stalls-that-stay.md).
+**What remained.** A clone with the same host, such as `127.0.0.1`, still passed, until [a later fix](../cloned-machines.md).
 
 **Cost.** A node that restarts in its folder under another host, as a container may, waits as after a reboot: 4 s, or about 22 s if all do so at once.
 

@@ -67,7 +67,11 @@ final class Candidacy implements Poller.Caller {
     Victory await() {
         while (true) {
             Victory victory = step();
-            if (victory != null) return victory;
+            if (victory != null) {
+                // If this machine is a clone, the original still runs. It stops once it has read the new roll.
+                if (isLoneRestart(victory.before())) node.fibers().sleep(MembershipTimes.LONE_SUCCESSOR_WAIT);
+                return victory;
+            }
             node.fibers()
                     .sleep(
                             poller != null
@@ -113,7 +117,7 @@ final class Candidacy implements Poller.Caller {
         long silence = processes == 2 && followerState.wasProbedLate()
                 ? FailureDetector.PAIR_PATIENCE
                 : MembershipTimes.SILENCE;
-        long dueAt = quietSince() + (isDead(roll) ? 0 : silence);
+        long dueAt = quietSince() + (isDead(roll) || isLoneRestart(roll) ? 0 : silence);
         if (processes == 0) return drawsLot(roll) ? bid(seen, roll) : null;
         if (outnumbers(roll, misses)) {
             // Rounds of Paxos that overlap undo each other, so each node backs only one candidate.
@@ -159,6 +163,7 @@ final class Candidacy implements Poller.Caller {
     private long turnAt() {
         RollWatch.Sighting seen = watch.latest();
         if (seen != null && seen.roll() == null && followerState.highestEpoch() == 0) return startedAt;
+        if (seen != null && isLoneRestart(seen.roll())) return startedAt;
         int rank = rank();
         long delay = rank < DEPUTIES
                 ? MembershipTimes.PROBE_EVERY + (5 + 3L * rank) * MembershipTimes.TICK
@@ -189,6 +194,16 @@ final class Candidacy implements Poller.Caller {
                                 >= slowest.endedAt()
                                         + patience
                                         + Math.min(MOST_STORE_ALLOWANCE, 4 * slowest.tookMillis()));
+    }
+
+    /** Whether the roll names only an earlier run in this node's folder. There is then nobody to hear from before a bid. */
+    private boolean isLoneRestart(@Nullable Roll roll) {
+        if (roll == null) return false;
+        Roll.Entry own = roll.entry(node.name());
+        return roll.processes().size() == 1
+                && own != null
+                && own.incarnation() != node.self().incarnation()
+                && node.self().isOrSucceeds(own);
     }
 
     private boolean isAliveIn(Roll roll) {

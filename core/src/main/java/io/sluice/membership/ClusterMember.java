@@ -162,6 +162,12 @@ public final class ClusterMember implements ClusterView {
             term = won;
             won.run();
             term = null;
+            if (won.roll().wasCloned()) {
+                leases.revoke();
+                node.memberHost()
+                        .onExpelled("a node on a clone of this machine has taken the name [" + node.name() + "]");
+                return;
+            }
         }
     }
 

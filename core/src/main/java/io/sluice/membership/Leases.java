@@ -27,6 +27,7 @@ public final class Leases implements SharedCatalog.Footing {
     private volatile @Nullable Moment vouchedAt;
     private volatile boolean aliveWhenVouched;
     private volatile boolean wasVouchedFor;
+    private volatile boolean revoked;
     private volatile boolean strays = true;
     private volatile int level;
     private volatile List<String> liveAddresses = List.of();
@@ -126,6 +127,11 @@ public final class Leases implements SharedCatalog.Footing {
         vouchedAt = null;
     }
 
+    /** Ends every lease now and for good, since the process that has its name is not waiting for them to run out. */
+    void revoke() {
+        revoked = true;
+    }
+
     /** However briefly, so changes may have passed it by. */
     void onCountedOut() {
         aliveWhenVouched = false;
@@ -170,7 +176,7 @@ public final class Leases implements SharedCatalog.Footing {
         return true;
     }
 
-    private static boolean isWithin(@Nullable Moment moment, long millis) {
-        return moment != null && moment.ageMillis() < millis;
+    private boolean isWithin(@Nullable Moment moment, long millis) {
+        return !revoked && moment != null && moment.ageMillis() < millis;
     }
 }

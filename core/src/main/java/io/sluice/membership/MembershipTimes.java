@@ -24,6 +24,12 @@ final class MembershipTimes {
     /** A controller reads the roll this often, which is all that membership costs an idle cluster. */
     static final long ROLL_CHECK_EVERY = 4_000;
 
+    /** A lone node reads it this often. Nothing else would tell it that a node on a clone of its machine has taken its place. */
+    static final long LONE_ROLL_CHECK_EVERY = 1_000;
+
+    /** Its successor waits this long after taking the roll, which leaves a second for that read. */
+    static final long LONE_SUCCESSOR_WAIT = LONE_ROLL_CHECK_EVERY + 1_000;
+
     /** While the store refuses requests, a node is given this long for a change of the roll before another tries. */
     static final long THROTTLED_PATIENCE = 30_000;
 

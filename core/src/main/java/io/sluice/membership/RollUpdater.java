@@ -1,5 +1,6 @@
 package io.sluice.membership;
 
+import io.sluice.blob.RequestBudget;
 import io.sluice.cluster.Registration;
 import io.sluice.format.Orders;
 import io.sluice.format.Roll;
@@ -40,6 +41,7 @@ final class RollUpdater {
     private Roll.Office office;
     private Moment leasedAt;
     private boolean deposed;
+    private boolean cloned;
     private long writingSince = Long.MAX_VALUE;
 
     RollUpdater(MemberContext node, Candidacy.Victory victory, BooleanSupplier inOffice, Runnable onStored) {
@@ -70,6 +72,11 @@ final class RollUpdater {
 
     boolean isDeposed() {
         return deposed;
+    }
+
+    /** Whether it was deposed by a process with its own lock, which can only be on a clone of its machine. */
+    boolean wasCloned() {
+        return cloned;
     }
 
     boolean holdsLease() {
@@ -168,10 +175,18 @@ final class RollUpdater {
      * conditional write shows as well that nobody else has changed the roll. */
     private void check() {
         while (inOffice.getAsBoolean()) {
-            long wait = MembershipTimes.ROLL_CHECK_EVERY - leasedAt.ageMillis();
+            long wait = checkGapMillis() - leasedAt.ageMillis();
             if (wait <= 0 && !readInTime()) writeAgain();
             node.fibers().sleep(Math.max(wait, RETRY_MILLIS));
         }
+    }
+
+    /** Under a low cap, the copies' proofs need those requests more. */
+    private long checkGapMillis() {
+        RequestBudget budget = node.bucket().budget();
+        return stored().processes().size() == 1 && !budget.underPressure() && !budget.wasRefusedLately()
+                ? MembershipTimes.LONE_ROLL_CHECK_EVERY
+                : MembershipTimes.ROLL_CHECK_EVERY;
     }
 
     private boolean readInTime() {
@@ -194,12 +209,19 @@ final class RollUpdater {
                 || roll.epoch() != stored().epoch()
                 || !roll.office().controller().equals(node.name())) {
             deposed = true;
+            cloned = roll != null && roll.epoch() > stored().epoch() && isOnAClone(roll.entry(node.name()));
             return;
         }
         known = found;
         // The maker of a mark waits out only the leases from before it.
         if (roll.challenge() == 0) renew(found.at());
         else writeAgain();
+    }
+
+    private boolean isOnAClone(Roll.@Nullable Entry namesake) {
+        return namesake != null
+                && namesake.incarnation() != node.self().incarnation()
+                && node.self().hasLockOf(namesake);
     }
 
     private void writeAgain() {

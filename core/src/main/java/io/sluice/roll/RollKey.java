@@ -60,7 +60,8 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt, SeenKe
     RollKey update(Fibers fibers, Requests requests, UnaryOperator<Vote> rule) {
         Vote next = rule.apply(vote);
         if (next.equals(vote)) return this;
-        return write(fibers, requests, isMissing() && hasNeverVoted() ? vote : next).update(fibers, requests, rule);
+        return write(fibers, requests, isMissing() && hasNeverVoted() ? vote : next)
+                .update(fibers, requests, rule);
     }
 
     /** Stores its own vote again, unless the key has changed. */

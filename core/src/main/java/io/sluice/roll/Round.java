@@ -102,7 +102,8 @@ final class Round implements AutoCloseable {
     /** A store that answers no reads must not stop a round. A conditional write shows as well that a key is unchanged. */
     private RollKey lookAgain(String key, CompletableFuture<RollKey> voted) {
         CompletableFuture<RollKey> read = fibers.supply(() -> RollKey.fetch(fibers, requests, key, seenKeys));
-        if (fibers.waitFor(read, SLOW_WHEN_BUSY_MILLIS) || voted.state() != Future.State.SUCCESS) return fibers.await(read);
+        if (fibers.waitFor(read, SLOW_WHEN_BUSY_MILLIS) || voted.state() != Future.State.SUCCESS)
+            return fibers.await(read);
         CompletableFuture<RollKey> written = fibers.supply(() -> voted.join().writtenAgain(fibers, requests));
         fibers.waitFor(CompletableFuture.anyOf(read, written), Fibers.FOREVER);
         return fibers.await(written.state() == Future.State.SUCCESS ? written : read);

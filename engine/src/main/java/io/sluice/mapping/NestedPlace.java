@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param steps outermost first
  */
 public record NestedPlace(int root, List<Step> steps) {
-    /** @param field the path from the object of the step before */
+    /** An object, by its path from the object of the step before, and its place among those at that path. */
     public record Step(String field, int offset) {}
 
     /** Null for a root. */

@@ -5,14 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.MappedText;
+import io.sluice.query.clause.Queries;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import io.sluice.query.clause.Queries;
-import org.apache.lucene.search.DisjunctionMaxQuery;
-import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.MethodSource;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,13 +26,16 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.QueryBuilder;
 import org.apache.lucene.util.graph.GraphTokenStreamFiniteStrings;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What must hold for any rules and texts, under each chain of filters. */
@@ -53,8 +53,7 @@ class RandomSynonymsTest {
 
     private static final List<String> PHRASES = List.of(
             "{'match_phrase': {'title': '%s'}}",
-            "{'match_phrase': {'title': {'query': '%s', 'slop': 1}}}",
-            "{'match_phrase_prefix': {'title': '%s'}}");
+            "{'match_phrase': {'title': {'query': '%s', 'slop': 1}}}", "{'match_phrase_prefix': {'title': '%s'}}");
 
     private static final String ALL_AS_PHRASES = "{'match': {'title': {'query': '%s', 'operator': 'and'}}}";
     private static final String PHRASE = "{'match_phrase': {'title': {'query': '%s', 'analyzer': '%s'}}}";
@@ -198,11 +197,16 @@ class RandomSynonymsTest {
             boolean indexDrops = indexing.contains("edges") || (drops && !isWhole(parts));
             List<String> forms = indexDrops ? List.of() : readings(parts, drops);
             MemoryIndex index = draw.index(
-                    indexing, searching, Stream.concat(Stream.of(text), forms.stream()).map(form -> "shop " + form));
+                    indexing,
+                    searching,
+                    Stream.concat(Stream.of(text), forms.stream()).map(form -> "shop " + form));
             String context = "with %s in [%s]".formatted(draw.rules, text);
             if (!forms.isEmpty()) {
                 // Synonyms at indexing can part the words of a synonym, which only a phrase query looks past.
-                List<String> queries = indexing.matches(".*(same|plain).*") ? PHRASES : Stream.concat(PHRASES.stream(), Stream.of(ALL_AS_PHRASES)).toList();
+                List<String> queries = indexing.matches(".*(same|plain).*")
+                        ? PHRASES
+                        : Stream.concat(PHRASES.stream(), Stream.of(ALL_AS_PHRASES))
+                                .toList();
                 for (String query : queries)
                     assertThat(index.search(json(query.formatted(text))))
                             .as("%s %s", query, context)
@@ -236,8 +240,14 @@ class RandomSynonymsTest {
                 Map<String, Float> added = index.search(untangled);
                 Map<String, Float> others = new HashMap<>(index.search(phrase));
                 others.keySet().removeAll(added.keySet());
-                assertThat(others).isEqualTo(index.search(Queries.best(((DisjunctionMaxQuery) phrase).getDisjuncts().stream()
-                        .filter(reading -> WantedText.untangledPhrasesOf(reading).isEmpty()).toList(), 0)));
+                assertThat(others)
+                        .isEqualTo(index.search(Queries.best(
+                                ((DisjunctionMaxQuery) phrase)
+                                        .getDisjuncts().stream()
+                                                .filter(reading -> WantedText.untangledPhrasesOf(reading)
+                                                        .isEmpty())
+                                                .toList(),
+                                0)));
                 // These filters give words further forms, of which the judge knows nothing.
                 if (indexing.matches(".*(other|kstem).*")) continue;
                 for (String id : added.keySet()) {
@@ -251,7 +261,8 @@ class RandomSynonymsTest {
     }
 
     private static boolean isWhole(List<Part> parts) {
-        return parts.stream().allMatch(part -> part.forms().size() == 1 || part.own().matches(WHOLE));
+        return parts.stream()
+                .allMatch(part -> part.forms().size() == 1 || part.own().matches(WHOLE));
     }
 
     /**
@@ -315,9 +326,11 @@ class RandomSynonymsTest {
                                     (builder, words) -> builder.createPhraseQuery("title", words))
                     .forEach((query, reading) -> {
                         Set<String> right = new HashSet<>(hits(index, reading.apply(lucene, text)));
-                        // Lucene loses the paths that these filters cut or mix, so each reading is also searched without synonyms.
+                        // Lucene loses the paths that these filters cut or mix, so each reading is also searched
+                        // without synonyms.
                         if (searching.matches(".* (stop|unique|shingle)")) {
-                            var plain = new QueryBuilder(draw.searching(searching.replace("plain ", "").replaceAll("same .*", "lowercase")));
+                            var plain = new QueryBuilder(draw.searching(
+                                    searching.replace("plain ", "").replaceAll("same .*", "lowercase")));
                             for (String words : readings(parts, searching.endsWith(" stop")))
                                 right.addAll(hits(index, reading.apply(plain, words)));
                         }
@@ -499,13 +512,18 @@ class RandomSynonymsTest {
 
         /** Whether some form of the title has some form of the phrase. It analyzes nothing. A dropped word stands for any. */
         boolean says(String title, String phrase, String indexing, String searching) {
-            if (searching.contains("renamed") || (searching.contains("replaced") && phrase.matches(".*(new|flat|tee).*"))) return false;
+            if (searching.contains("renamed")
+                    || (searching.contains("replaced") && phrase.matches(".*(new|flat|tee).*"))) return false;
             boolean drops = searching.contains("stop");
             List<String> titles = indexing.matches(".*(same|plain).*") ? formsOf(title) : List.of(title);
-            return (searching.matches(".*(same|plain).*") ? formsOf(phrase) : List.of(phrase)).stream()
-                    .map(form -> drops ? form.replaceAll("^(\\w )+|( \\w)+$", "").replaceAll("\\b\\w\\b", "\\\\S+") : form)
-                    .map(form -> indexing.contains("edges") ? form.replaceAll("(\\S+)", "$1\\\\S*") : form)
-                    .anyMatch(form -> titles.stream().anyMatch(said -> said.matches("(.* )?" + form + "( .*)?")));
+            return (searching.matches(".*(same|plain).*") ? formsOf(phrase) : List.of(phrase))
+                    .stream()
+                            .map(form -> drops
+                                    ? form.replaceAll("^(\\w )+|( \\w)+$", "").replaceAll("\\b\\w\\b", "\\\\S+")
+                                    : form)
+                            .map(form -> indexing.contains("edges") ? form.replaceAll("(\\S+)", "$1\\\\S*") : form)
+                            .anyMatch(
+                                    form -> titles.stream().anyMatch(said -> said.matches("(.* )?" + form + "( .*)?")));
         }
 
         /** The first and longest entry wins. */

@@ -188,13 +188,15 @@ final class Node {
                         schemas,
                         this::lagReason,
                         this::shardsNearDocumentLimit));
+        long incarnation = disk.newIncarnation();
         var self = new Registration(
                 options.name,
                 options.zone,
                 httpUrl,
                 options.advertisedTransport(),
-                disk.newIncarnation(),
-                options.searchOnly);
+                incarnation,
+                options.searchOnly,
+                disk.recordRun(incarnation));
         Fibers memberFibers = new ThreadFibers();
         cluster = new ClusterMember(
                 new MemberSettings(

@@ -38,6 +38,11 @@ final class ShardDisk {
         return Incarnations.next(shards.resolveSibling("lock"));
     }
 
+    /** Notes this run in the folder, and returns those before it. */
+    List<Long> recordRun(long incarnation) {
+        return Incarnations.record(shards.resolveSibling("runs"), incarnation);
+    }
+
     Path folder(ShardId shard) {
         return shards.resolve(shard.toString());
     }

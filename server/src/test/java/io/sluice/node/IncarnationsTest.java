@@ -23,6 +23,17 @@ final class IncarnationsTest {
                 .isFalse();
     }
 
+    @Test
+    void aFolderKnowsItsEarlierRunsAndACopyNoneAfterItWasMade(@TempDir Path folder) throws IOException {
+        Path runs = folder.resolve("runs");
+        assertThat(Incarnations.record(runs, 1)).isEmpty();
+        Path copy = Files.copy(runs, folder.resolve("copy"));
+        assertThat(Incarnations.record(runs, 2)).containsExactly(1L);
+        assertThat(Incarnations.record(runs, 3)).containsExactly(2L, 1L);
+        assertThat(Incarnations.record(copy, 4)).containsExactly(1L);
+        assertThat(Incarnations.record(Files.writeString(runs, "damaged"), 5)).isEmpty();
+    }
+
     private static boolean hasEnded(long earlier, long running) {
         return earlier != running
                 && new Registration("node", "", "", "", running)

@@ -4,8 +4,8 @@ import static io.sluice.search.SearchRig.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sluice.write.FakeCatalog;
 import io.sluice.index.IndexResources;
+import io.sluice.write.FakeCatalog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -93,7 +93,8 @@ final class TangledSynonymsTest {
     @Test
     void aNestedObjectMustHaveItItself() throws IOException {
         try (SearchRig rig = open("same flatten_graph", "same")) {
-            rig.load("{'offers': [{'name': 'new york old tv', 'seller': 'ann'}, {'name': 'new york tv', 'seller': 'bob'}]}");
+            rig.load(
+                    "{'offers': [{'name': 'new york old tv', 'seller': 'ann'}, {'name': 'new york tv', 'seller': 'bob'}]}");
             String bySeller = "{'nested': {'path': 'offers', 'query': {'bool': {'must': ["
                     + phrase("offers.name", "york tv") + ", {'term': {'offers.seller': '%s'}}]}}}}";
             assertThat(ids(search(rig, bySeller.formatted("bob"), ""))).containsExactly("0");

@@ -235,7 +235,14 @@ public final class PlannedCluster {
     private void announce(String name) {
         String zone = zones == 0 ? "" : "zone-" + Integer.parseInt(name.substring(1)) % zones;
         planner.onAlive(
-                new Registration(name, zone, "http://" + name + ":9200", name + ":9300", 1, searchOnly.contains(name)),
+                new Registration(
+                        name,
+                        zone,
+                        "http://" + name + ":9200",
+                        name + ":9300",
+                        1,
+                        searchOnly.contains(name),
+                        List.of()),
                 nowMillis);
         report(running.get(name));
         awake.add(name);

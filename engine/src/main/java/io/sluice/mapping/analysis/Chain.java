@@ -99,7 +99,8 @@ record Chain(
                         .filter(filter -> filter.kind() != Kind.SYNONYMS
                                 || (corrected && filter.traits().contains(Trait.BRANCHES)))
                         .map(filter -> corrected && filter.kind() == Kind.NORMALIZING
-                                ? new Filter(filter.kind(), filter.normalize(), filter.normalize(), null, filter.traits())
+                                ? new Filter(
+                                        filter.kind(), filter.normalize(), filter.normalize(), null, filter.traits())
                                 : filter)
                         .toList(),
                 traits);
@@ -145,7 +146,8 @@ record Chain(
 
         @Nullable
         Analyzer untangled() {
-            if (untangled == null && Untangled.of(Chain.this) instanceof Chain steps) untangled = steps.toAnalyzer();
+            Chain steps = untangled == null ? Untangled.of(Chain.this) : null;
+            if (steps != null) untangled = steps.toAnalyzer();
             return untangled;
         }
 

@@ -67,7 +67,8 @@ final class SynonymEntry {
         ByteArrayDataInput encoded = encoded(output);
         List<List<String>> synonyms = new ArrayList<>();
         for (int left = encoded.readVInt() >>> 1; left > 0; left--)
-            synonyms.add(wordsOf(rules.words.get(encoded.readVInt(), new BytesRef()).utf8ToString()));
+            synonyms.add(
+                    wordsOf(rules.words.get(encoded.readVInt(), new BytesRef()).utf8ToString()));
         return synonyms;
     }
 

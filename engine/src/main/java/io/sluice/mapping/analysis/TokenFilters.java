@@ -79,7 +79,8 @@ final class TokenFilters {
             }
             case "apostrophe" -> other(ApostropheFilter::new);
             case "reverse" -> other(ReverseStringFilter::new);
-            case "flatten_graph" -> other(FlattenGraphFilter::new).with(Trait.KEEPS_GRAPH).onGraph(LEFT_OUT);
+            case "flatten_graph" ->
+                other(FlattenGraphFilter::new).with(Trait.KEEPS_GRAPH).onGraph(LEFT_OUT);
             case "keyword_repeat" -> other(KeywordRepeatFilter::new).with(Trait.MULTIPLIES);
             case "remove_duplicates" -> duplicates();
             case "porter_stem" -> other(PorterStemFilter::new);
@@ -117,11 +118,17 @@ final class TokenFilters {
             case "edge_ngram" -> grams(Grams.ofEdges(options), options, EdgeNGramTokenFilter::new);
             case "ngram" -> grams(Grams.of(options, maxNgramDiff), options, NGramTokenFilter::new);
             case "shingle" ->
-                shingle(options, maxShingleDiff).with(Trait.MULTIPLIES).with(Trait.SHIFTS_NODES).onGraph(LEFT_OUT);
+                shingle(options, maxShingleDiff)
+                        .with(Trait.MULTIPLIES)
+                        .with(Trait.SHIFTS_NODES)
+                        .onGraph(LEFT_OUT);
             case "unique" ->
                 options.flag("only_on_same_position", false)
                         ? duplicates()
-                        : other(UniqueFilter::new).with(Trait.KEEPS_TOKENS).with(Trait.SHIFTS_NODES).onGraph(LEFT_OUT);
+                        : other(UniqueFilter::new)
+                                .with(Trait.KEEPS_TOKENS)
+                                .with(Trait.SHIFTS_NODES)
+                                .onGraph(LEFT_OUT);
             case "stemmer_override" -> stemmerOverride(options).with(Trait.MULTIPLIES);
             case "pattern_replace" ->
                 normalizing(
@@ -131,9 +138,13 @@ final class TokenFilters {
                         .with(Trait.METERED);
             case "pattern_capture" ->
                 other(CaptureFilter.read(options)).with(Trait.METERED).with(Trait.MULTIPLIES);
-            case "word_delimiter" -> WordDelimiters.flat(options).with(Trait.MULTIPLIES).with(Trait.SHIFTS_NODES);
+            case "word_delimiter" ->
+                WordDelimiters.flat(options).with(Trait.MULTIPLIES).with(Trait.SHIFTS_NODES);
             case "word_delimiter_graph" ->
-                WordDelimiters.graph(options).with(Trait.SPLITS).with(Trait.MULTIPLIES).with(Trait.BRANCHES);
+                WordDelimiters.graph(options)
+                        .with(Trait.SPLITS)
+                        .with(Trait.MULTIPLIES)
+                        .with(Trait.BRANCHES);
             case "synonym" -> synonyms(options, before, false, edition).with(Trait.MULTIPLIES);
             case "synonym_graph" ->
                 synonyms(options, before, true, edition).with(Trait.MULTIPLIES).with(Trait.BRANCHES);
@@ -241,7 +252,10 @@ final class TokenFilters {
         if (map.fst == null) return other(UnaryOperator.identity());
         var widths = new SynonymWidths(map);
         UnaryOperator<TokenStream> asGraph = in -> new SynonymsFilter(in, map, widths);
-        return new Filter(Kind.SYNONYMS, graph ? asGraph : in -> new SynonymFilter(in, map, false), UnaryOperator.identity())
+        return new Filter(
+                        Kind.SYNONYMS,
+                        graph ? asGraph : in -> new SynonymFilter(in, map, false),
+                        UnaryOperator.identity())
                 .with(Trait.ADDS_SYNONYMS)
                 .onGraph(asGraph);
     }

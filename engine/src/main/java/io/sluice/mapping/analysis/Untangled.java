@@ -52,9 +52,8 @@ public final class Untangled {
         if (untangled == null) return 0;
         var graph = new WholeGraph();
         var _ = graph.during(() -> AnalyzedWord.of(untangled, phrase, meter));
-        List<Filter> steps = custom.chain().filters().stream()
-                .filter(Untangled::movesWords)
-                .toList();
+        List<Filter> steps =
+                custom.chain().filters().stream().filter(Untangled::movesWords).toList();
         if (steps.size() == 1) {
             int width = graph.widestSynonym(otherWords);
             return width > 1 ? width : 0;

@@ -51,7 +51,8 @@ public final class WholeGraph {
         for (Expansion list : expansions) {
             if (ofAnyWord) widest = Math.max(widest, list.widths().widest());
             for (SynonymPaths.Token token : list.tokens())
-                if (token.word() != null) widest = Math.max(widest, list.widths().of(token.word()));
+                if (token.word() != null)
+                    widest = Math.max(widest, list.widths().of(token.word()));
         }
         return widest;
     }

@@ -26,7 +26,8 @@ final class WordDelimiters {
         boolean adjustOffsets = options.flag("adjust_offsets", true);
         byte[] types = types(options);
         var protectedWords = new CharArraySet(options.words("protected_words"), false);
-        UnaryOperator<TokenStream> wrap = in -> new WordDelimiterGraphFilter(in, adjustOffsets, types, flags, protectedWords);
+        UnaryOperator<TokenStream> wrap =
+                in -> new WordDelimiterGraphFilter(in, adjustOffsets, types, flags, protectedWords);
         return TokenFilters.other(wrap).onGraph(TokenFilters.tokenByToken(wrap));
     }
 
@@ -37,7 +38,8 @@ final class WordDelimiters {
         byte[] types = types(options);
         var protectedWords = new CharArraySet(options.words("protected_words"), false);
         return TokenFilters.other(in -> new WordDelimiterFilter(in, types, flags, protectedWords))
-.onGraph(TokenFilters.tokenByToken(in -> new WordDelimiterGraphFilter(in, true, types, flags, protectedWords)));
+                .onGraph(TokenFilters.tokenByToken(
+                        in -> new WordDelimiterGraphFilter(in, true, types, flags, protectedWords)));
     }
 
     private static int flags(JsonOptions options) {

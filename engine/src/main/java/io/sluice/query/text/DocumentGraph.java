@@ -67,9 +67,9 @@ final class DocumentGraph {
         return ends.keySet().stream().anyMatch(node -> !insideASynonym.get(node));
     }
 
-    private TreeMap<Integer, Integer> follow(
-            TreeMap<Integer, Integer> starts, Wording wording, boolean begins, int slop, boolean unfinished) {
-        TreeMap<Integer, Integer> ends = starts;
+    private Map<Integer, Integer> follow(
+            Map<Integer, Integer> starts, Wording wording, boolean begins, int slop, boolean unfinished) {
+        Map<Integer, Integer> ends = starts;
         for (int at = 0; at < wording.positions().size(); at++) {
             if (slop > 0 && (at > 0 || !begins)) ends = withSkips(ends, slop);
             ends = step(
@@ -88,7 +88,7 @@ final class DocumentGraph {
                 && (isPrefix ? forms.stream().anyMatch(edge.word()::startsWith) : forms.contains(edge.word()));
     }
 
-    private TreeMap<Integer, Integer> step(TreeMap<Integer, Integer> starts, Predicate<Edge> matches) {
+    private Map<Integer, Integer> step(Map<Integer, Integer> starts, Predicate<Edge> matches) {
         TreeMap<Integer, Integer> ends = new TreeMap<>();
         starts.forEach((node, used) -> {
             for (Edge edge : leaving(node)) if (matches.test(edge)) ends.merge(edge.to(), used, Math::min);
@@ -96,7 +96,7 @@ final class DocumentGraph {
         return ends;
     }
 
-    private TreeMap<Integer, Integer> withSkips(TreeMap<Integer, Integer> starts, int slop) {
+    private Map<Integer, Integer> withSkips(Map<Integer, Integer> starts, int slop) {
         TreeMap<Integer, Integer> ends = new TreeMap<>(starts);
         for (Map.Entry<Integer, Integer> at = ends.firstEntry(); at != null; at = ends.higherEntry(at.getKey())) {
             if (at.getValue() == slop) continue;

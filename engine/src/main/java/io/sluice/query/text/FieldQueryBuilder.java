@@ -146,7 +146,9 @@ final class FieldQueryBuilder extends QueryBuilder {
         if (usual == null) return mended;
         PhraseQuery own = ifMissed(text, graph, quoted, slop);
         if (quoted) return anyPhrase(usual, mended, own);
-        return WordGraph.isTangledBy(analyzer) ? withUntangled(usual, text, operator, own) : Readings.of(usual, mended, own);
+        return WordGraph.isTangledBy(analyzer)
+                ? withUntangled(usual, text, operator, own)
+                : Readings.of(usual, mended, own);
     }
 
     /** The words of a text whose synonyms the query's own filters tangle. The further reading scores as one word. */

@@ -1,8 +1,6 @@
 package io.sluice.query.text;
 
 import io.sluice.query.clause.Queries;
-import org.apache.lucene.search.BooleanQuery;
-import org.apache.lucene.search.BooleanClause.Occur;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.query.phrase.PhrasePrefixQuery;
 import io.sluice.query.phrase.SpanChainQuery;
@@ -19,6 +17,8 @@ import org.apache.lucene.queries.spans.SpanNearQuery;
 import org.apache.lucene.queries.spans.SpanOrQuery;
 import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.queries.spans.SpanTermQuery;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;

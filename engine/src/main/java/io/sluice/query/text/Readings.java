@@ -61,7 +61,11 @@ final class Readings extends Query {
 
     /** Changes those that are made of clauses. */
     Query withEach(UnaryOperator<Query> change, boolean keepIndexed) {
-        return of(change.apply(usual), mended == null ? null : change.apply(mended), mendedBoost, keepIndexed ? indexed : null);
+        return of(
+                change.apply(usual),
+                mended == null ? null : change.apply(mended),
+                mendedBoost,
+                keepIndexed ? indexed : null);
     }
 
     private Query plain() {
@@ -80,7 +84,8 @@ final class Readings extends Query {
         // Tangled or not, a list of single words has every word of every form.
         if (mendedBoost < 1
                 && other.equals(mended)
-                && enough.stream().allMatch(word -> word instanceof TermQuery || word instanceof SynonymQuery)) return true;
+                && enough.stream().allMatch(word -> word instanceof TermQuery || word instanceof SynonymQuery))
+            return true;
         return switch (other) {
             case PhraseQuery phrase ->
                 Stream.of(phrase.getTerms()).map(TermQuery::new).anyMatch(enough::contains);

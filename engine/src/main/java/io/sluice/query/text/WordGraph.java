@@ -115,8 +115,11 @@ final class WordGraph {
 
     /** Whether an analyzer that tangles can get this graph wrong. A row of single words survives all but the steps that move them. */
     boolean isMisreadBy(Analyzer tangling) {
-        boolean isRow = stretches.stream().flatMap(List::stream).allMatch(way -> way.positions().size() == 1);
-        return hasSynonyms && (branches || cut || !isRow || Trait.SHIFTS_NODES.isOf(tangling) || Trait.SPLITS.isOf(tangling));
+        boolean isRow = stretches.stream()
+                .flatMap(List::stream)
+                .allMatch(way -> way.positions().size() == 1);
+        return hasSynonyms
+                && (branches || cut || !isRow || Trait.SHIFTS_NODES.isOf(tangling) || Trait.SPLITS.isOf(tangling));
     }
 
     /** False if some stretch has words, but no whole path. Such a graph is not searched. */

@@ -9,6 +9,7 @@ import io.sluice.id.ShardId;
 import io.sluice.membership.MemberSettings;
 import io.sluice.sim.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -43,6 +44,7 @@ final class ElectedCluster implements Placed {
 
     private final Map<String, Map<ShardId, Set<String>>> disks = new HashMap<>();
     private final Map<String, Long> folders = new HashMap<>();
+    private final Map<String, List<Long>> runs = new HashMap<>();
     private Consumer<ShardId> onServe = _ -> {};
     private Layout newest = Layout.NONE;
 
@@ -68,8 +70,16 @@ final class ElectedCluster implements Placed {
     ElectedNode start(String name, String address) {
         long folder = folders.computeIfAbsent(address, _ -> world.random().nextLong(1, 1L << 30));
         long incarnation = folder << Integer.SIZE | world.random().nextLong(1, 1L << 31);
-        var self =
-                new Registration(name, "zone-" + Integer.parseInt(name.substring(1)) % ZONES, "", address, incarnation);
+        List<Long> earlierRuns = runs.computeIfAbsent(address, _ -> new ArrayList<>());
+        var self = new Registration(
+                name,
+                "zone-" + Integer.parseInt(name.substring(1)) % ZONES,
+                "",
+                address,
+                incarnation,
+                false,
+                List.copyOf(earlierRuns));
+        earlierRuns.add(incarnation);
         var settings =
                 new MemberSettings(self, highestLevel, foundLevel, site.shape().cap(), replaceAfter);
         var node = new ElectedNode(
@@ -89,6 +99,7 @@ final class ElectedCluster implements Placed {
     /** The machine at that address gets the node's boot id, and its folder with the same numbers of files. */
     void cloneMemory(ElectedNode node, String address) {
         folders.put(address, folders.get(node.address()));
+        runs.put(address, new ArrayList<>(runs.get(node.address())));
     }
 
     List<ElectedNode> nodes() {
