@@ -153,17 +153,23 @@ final class FeedsCommand implements Callable<Integer> {
                     () -> ShopIndex.load(lines.size(), lines::subList, FeedListings.bulks(index)));
         }
 
-        private void reindex(ShopIndex from, ShopIndex to) throws IOException {
+        /** It polls a task, since the answer that OpenSearch gives a waiting client has more headers than ours reads. */
+        private void reindex(ShopIndex from, ShopIndex to) throws IOException, InterruptedException {
             ObjectNode body = Json.object();
             body.putObject("source").put("index", from.name());
             body.putObject("dest").put("index", to.name());
-            JsonNode answer = side.client()
-                    .call(Request.of("POST", "/_reindex?slices=auto", body.toString())
-                            .within(Duration.ofHours(1))
-                            .atMostOnce())
-                    .json();
-            if (!answer.path("failures").isEmpty())
-                throw new IOException(side.name() + " could not reindex: " + answer);
+            Request start = Request.of("POST", "/_reindex?slices=auto&wait_for_completion=false", body.toString());
+            String task =
+                    side.client().call(start.atMostOnce()).json().path("task").asText();
+            JsonNode state;
+            do {
+                Thread.sleep(100);
+                state = side.client()
+                        .callPatiently(Request.get("/_tasks/" + task))
+                        .json();
+            } while (!state.path("completed").asBoolean());
+            if (state.has("error") || !state.at("/response/failures").isEmpty())
+                throw new IOException(side.name() + " could not reindex: " + state);
         }
 
         private void measure(String row, ShopIndex index, FeedListings listings, ShopIndex.Writing writing)

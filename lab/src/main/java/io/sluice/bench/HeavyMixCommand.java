@@ -93,7 +93,7 @@ final class HeavyMixCommand implements Callable<Integer> {
     @Option(names = "--updates", description = "Updates per second, which every side takes all the time.")
     private double updates = 62;
 
-    @Option(names = "--warm-up", defaultValue = "2m", description = "How long each side first takes the mix.")
+    @Option(names = "--warm-up", defaultValue = "4m", description = "How long each side first takes the mix.")
     private Duration warmUp = Duration.ZERO;
 
     @Option(
