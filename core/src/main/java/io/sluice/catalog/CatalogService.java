@@ -1,6 +1,7 @@
 package io.sluice.catalog;
 
 import io.sluice.id.ShardId;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.shard.Freshness;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,15 +10,6 @@ import java.util.function.UnaryOperator;
 
 /** This node's view of the catalog. Any thread may call it, and no call blocks. */
 public interface CatalogService {
-    /** An older catalog could send a request through an alias that has long since moved. */
-    long MAX_AGE_MILLIS = 30_000;
-
-    /**
-     * For how long a node relies on a word from the controller, or on a read of the catalog, to mean that it has missed no change.
-     * A change that an absent node did not confirm is acknowledged no sooner than this.
-     */
-    long LEASE_MILLIS = 1_500;
-
     /** The newest catalog that this node has read. It never goes backward. */
     Catalog current();
 
@@ -25,7 +17,7 @@ public interface CatalogService {
     Freshness freshness();
 
     default boolean isTooOld() {
-        return freshness().ageMillis() > MAX_AGE_MILLIS;
+        return freshness().ageMillis() > SafetyTimes.CATALOG_MAX_AGE;
     }
 
     /** For how long the store has left a read of the catalog unanswered. No other read starts before that one ends. */

@@ -2,6 +2,7 @@ package io.sluice.catalog;
 
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
+import io.sluice.runtime.SafetyTimes;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -14,13 +15,10 @@ import org.jspecify.annotations.Nullable;
  * every node, and never will if it has died. Any thread may call it.
  */
 final class NewNames {
-    /** After this no node uses a catalog from before a change, even if its clock is a little slow. */
-    private static final long OLD_CATALOGS_LAST_MILLIS = CatalogService.MAX_AGE_MILLIS * 102 / 100;
-
     /** The first catalog in which this node saw some names, and when. */
     private record Naming(long version, Moment learnt) {
         boolean isRecent() {
-            return learnt.ageMillis() <= OLD_CATALOGS_LAST_MILLIS;
+            return learnt.ageMillis() <= SafetyTimes.OLD_CATALOGS_LAST;
         }
     }
 

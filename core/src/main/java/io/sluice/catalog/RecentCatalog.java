@@ -2,6 +2,7 @@ package io.sluice.catalog;
 
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.shard.Freshness;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +50,7 @@ public final class RecentCatalog {
             Duration maxStaleness,
             Function<CompletableFuture<Catalog>, CompletableFuture<T>> askLatest) {
         long acceptedAgeMillis = maxStaleness.toMillis() > Freshness.LIMIT_MILLIS ? maxStaleness.toMillis() : 0;
-        long maxAgeMillis = Math.max(CatalogService.MAX_AGE_MILLIS, acceptedAgeMillis);
+        long maxAgeMillis = Math.max(SafetyTimes.CATALOG_MAX_AGE, acceptedAgeMillis);
         if (catalogs.freshness().ageMillis() > maxAgeMillis && catalogs.unansweredMillis() >= REFRESH_TIMEOUT_MILLIS)
             return CompletableFuture.failedFuture(unreadable("it does not answer"));
         return ask(question, isRecent(acceptedAgeMillis), askLatest);
@@ -85,7 +86,7 @@ public final class RecentCatalog {
         boolean told = catalogs.hearsOfChanges();
         long leaseMillis = Math.max(catalogs.leaseMillis(), acceptedAgeMillis);
         long ageMillis = catalogs.freshness().ageMillis();
-        return told ? ageMillis <= Math.max(CatalogService.MAX_AGE_MILLIS, acceptedAgeMillis) : ageMillis < leaseMillis;
+        return told ? ageMillis <= Math.max(SafetyTimes.CATALOG_MAX_AGE, acceptedAgeMillis) : ageMillis < leaseMillis;
     }
 
     /** The catalog that this node has, however old. */

@@ -5,6 +5,7 @@ import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.schema.OneField;
 import io.sluice.schema.Records;
 import io.sluice.shard.Freshness;
@@ -159,7 +160,7 @@ public final class SharedCatalog implements CatalogService {
             return 0;
         }
         // A change that was acknowledged before the others knew of this node has waited for no read of its own.
-        return Math.clamp(now - knownSince.accumulateAndGet(now, Math::min), 0, LEASE_MILLIS);
+        return Math.clamp(now - knownSince.accumulateAndGet(now, Math::min), 0, SafetyTimes.CATALOG_LEASE);
     }
 
     @Override
@@ -263,7 +264,7 @@ public final class SharedCatalog implements CatalogService {
             told = tellThroughOthers();
             if (!told.acknowledged() && needed.getAsBoolean()) told = tellOfCurrent();
         }
-        if (told.missesAbsent() && needed.getAsBoolean()) fibers.sleep(LEASE_MILLIS);
+        if (told.missesAbsent() && needed.getAsBoolean()) fibers.sleep(SafetyTimes.CATALOG_LEASE);
         return told;
     }
 

@@ -7,6 +7,7 @@ import io.sluice.cluster.Registration;
 import io.sluice.format.Roll;
 import io.sluice.roll.StoredRoll;
 import io.sluice.runtime.Fibers;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.schema.Records;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.Transport;
@@ -75,7 +76,7 @@ public final class ClusterMember implements ClusterView {
     /** Whether it is counted as alive, as far as it has heard. An outage of the store alone does not change that. */
     public boolean isMember() {
         return layout().isAlive(node.name())
-                && (isLedLately(MembershipTimes.SILENCE + MembershipTimes.VOUCH_LEASE) || leases.isCountedAlive());
+                && (isLedLately(MembershipTimes.SILENCE + SafetyTimes.CATALOG_LEASE) || leases.isCountedAlive());
     }
 
     /** Whether a controller has been at work here within the time that an election takes. */
@@ -139,7 +140,7 @@ public final class ClusterMember implements ClusterView {
 
     @Override
     public boolean isUnled() {
-        return !isLedLately(MembershipTimes.VOUCH_LEASE) && isMember() && leases.isCountedAlive();
+        return !isLedLately(SafetyTimes.CATALOG_LEASE) && isMember() && leases.isCountedAlive();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.sluice.membership;
 
 import io.sluice.format.Roll;
 import io.sluice.runtime.Moment;
+import io.sluice.runtime.SafetyTimes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,8 @@ final class ControllerLease {
         this.epoch = victory.roll().epoch();
         this.poller = victory.poller();
         this.roll = roll;
-        this.aloneAt = victory.leasedBefore()
-                + MembershipTimes.outlasting(MembershipTimes.ROLL_LEASE + MembershipTimes.VOUCH_LEASE);
+        this.aloneAt =
+                victory.leasedBefore() + SafetyTimes.outlasting(SafetyTimes.ROLL_LEASE + SafetyTimes.CATALOG_LEASE);
     }
 
     /** Whether nobody relies on the word of an earlier controller any more. */
@@ -35,7 +36,7 @@ final class ControllerLease {
     }
 
     boolean mayVouch() {
-        return foundAt != null && foundAt.ageMillis() <= MembershipTimes.FINDING_LASTS;
+        return foundAt != null && foundAt.ageMillis() <= SafetyTimes.FINDING_LASTS;
     }
 
     /** Call it at each tick. */
@@ -49,9 +50,7 @@ final class ControllerLease {
             else if (2 * live.stream().filter(this::hasLeftPredecessor).count() >= Math.max(1, live.size()))
                 aloneAt = Math.min(
                         aloneAt,
-                        node.now()
-                                + MembershipTimes.outlasting(
-                                        MembershipTimes.ANSWER_LEASE + MembershipTimes.VOUCH_LEASE));
+                        node.now() + SafetyTimes.outlasting(SafetyTimes.ANSWER_LEASE + SafetyTimes.CATALOG_LEASE));
         }
         Moment now = Moment.now(node.fibers());
         foundAt = isAlone() && roll.holdsLease() && roll.possible().stream().allMatch(this::hearsMostOf) ? now : null;
@@ -72,8 +71,6 @@ final class ControllerLease {
         PeerContact contact = poller.contact(entry.name());
         if (contact == null || contact.askedAt == null) return false;
         HeartbeatResponse response = contact.obeying(epoch);
-        return response != null
-                && response.speaksFor(entry)
-                && contact.askedAt.ageMillis() < MembershipTimes.ANSWER_LEASE;
+        return response != null && response.speaksFor(entry) && contact.askedAt.ageMillis() < SafetyTimes.ANSWER_LEASE;
     }
 }

@@ -2,6 +2,7 @@ package io.sluice.membership;
 
 import io.sluice.cluster.Registration;
 import io.sluice.format.Roll;
+import io.sluice.runtime.SafetyTimes;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -111,7 +112,7 @@ final class Entries {
             if (!isStored(changedIn.getOrDefault(entry.name(), 0L))) continue;
             if (now
                     < contestEndsAt.computeIfAbsent(
-                            entry.name(), _ -> now + MembershipTimes.outlasting(MembershipTimes.NAME_LEASE))) continue;
+                            entry.name(), _ -> now + SafetyTimes.outlasting(SafetyTimes.NAME_LEASE))) continue;
             contestEndsAt.remove(entry.name());
             changedIn.remove(entry.name());
             if (entry.incarnation() == 0) byName.remove(entry.name());

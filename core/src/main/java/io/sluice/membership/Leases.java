@@ -4,6 +4,7 @@ import io.sluice.catalog.SharedCatalog;
 import io.sluice.cluster.Layout;
 import io.sluice.format.Roll;
 import io.sluice.runtime.Moment;
+import io.sluice.runtime.SafetyTimes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,7 @@ public final class Leases implements SharedCatalog.Footing {
 
     @Override
     public boolean knowsMembers() {
-        return isWithin(vouchedAt, MembershipTimes.VOUCH_LEASE);
+        return isWithin(vouchedAt, SafetyTimes.CATALOG_LEASE);
     }
 
     @Override
@@ -64,20 +65,20 @@ public final class Leases implements SharedCatalog.Footing {
      * from within that time.
      */
     public long soleForMillis() {
-        return isWithin(soleAt, MembershipTimes.NAME_LEASE) ? node.now() - soleSince : -1;
+        return isWithin(soleAt, SafetyTimes.NAME_LEASE) ? node.now() - soleSince : -1;
     }
 
     /** Whether the roll has named it lately, even if another process had the name just before. */
     public boolean holdsItsName() {
         // A later roll that lacks it does not cut that short. Its successor waits in any case, and the roll may only
         // have been lost.
-        return isWithin(namedAt, MembershipTimes.NAME_LEASE);
+        return isWithin(namedAt, SafetyTimes.NAME_LEASE);
     }
 
     /** Whether another process with its name may be serving, so that refreshes must wait. */
     public boolean mayHaveTwin() {
         Word last = word;
-        return last == null || !last.isSole() || !isWithin(last.at(), MembershipTimes.NAME_LEASE);
+        return last == null || !last.isSole() || !isWithin(last.at(), SafetyTimes.NAME_LEASE);
     }
 
     /** Whether it was last told that it must wait for an earlier process with its name. */
@@ -98,7 +99,7 @@ public final class Leases implements SharedCatalog.Footing {
 
     boolean isCountedAlive() {
         Word last = word;
-        return last != null && last.alive() && isWithin(last.at(), MembershipTimes.NAME_LEASE);
+        return last != null && last.alive() && isWithin(last.at(), SafetyTimes.NAME_LEASE);
     }
 
     boolean isOutside() {

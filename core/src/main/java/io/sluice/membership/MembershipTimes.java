@@ -1,10 +1,9 @@
 package io.sluice.membership;
 
-import io.sluice.catalog.CatalogService;
-import io.sluice.shard.Freshness;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.transport.FailureTimers;
 
-/** The times of membership, in milliseconds. */
+/** The timers of membership, in milliseconds. Its leases are in {@link SafetyTimes}. */
 final class MembershipTimes {
     static final long TICK = 50;
 
@@ -33,27 +32,5 @@ final class MembershipTimes {
     /** While the store refuses requests, a node is given this long for a change of the roll before another tries. */
     static final long THROTTLED_PATIENCE = 30_000;
 
-    // Safety rests on the rest.
-
-    /** A controller may vouch for so long after a read of the roll. An outage of the store ends the copies' proofs first. */
-    static final long ROLL_LEASE = ROLL_CHECK_EVERY + Freshness.LIMIT_MILLIS;
-
-    /** It must also have been answered by most nodes within this time. */
-    static final long ANSWER_LEASE = 1_500;
-
-    /** A node trusts its catalog for so long after it was vouched for. */
-    static final long VOUCH_LEASE = CatalogService.LEASE_MILLIS;
-
-    /** It trusts its name for so long after that, or after a read of the roll. */
-    static final long NAME_LEASE = 4_000;
-
-    /** For how long a controller uses one finding that it may vouch. */
-    static final long FINDING_LASTS = 2 * TICK;
-
     private MembershipTimes() {}
-
-    /** How long to wait for another machine's lease, whose clock may be slow. */
-    static long outlasting(long lease) {
-        return lease + lease / 50 + FINDING_LASTS;
-    }
 }

@@ -8,6 +8,7 @@ import io.sluice.roll.StoredRoll;
 import io.sluice.runtime.Changes;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
+import io.sluice.runtime.SafetyTimes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -80,7 +81,7 @@ final class RollUpdater {
     }
 
     boolean holdsLease() {
-        return !deposed && leasedAt.ageMillis() < MembershipTimes.ROLL_LEASE;
+        return !deposed && leasedAt.ageMillis() < SafetyTimes.ROLL_LEASE;
     }
 
     /** For how long a read or a write has been overdue. */

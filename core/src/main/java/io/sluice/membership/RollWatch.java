@@ -2,6 +2,7 @@ package io.sluice.membership;
 
 import io.sluice.format.Roll;
 import io.sluice.roll.StoredRoll;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.runtime.Signal;
 import io.sluice.schema.Records;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class RollWatch {
     private static final long FIRST_GAP_MILLIS = 250;
     private static final long CANDIDATE_GAP_MILLIS = 500;
-    private static final long LONGEST_GAP_MILLIS = MembershipTimes.NAME_LEASE / 2;
+    private static final long LONGEST_GAP_MILLIS = SafetyTimes.NAME_LEASE / 2;
     private static final long SLOW_READ_MILLIS = 500;
 
     /** Longer than any wait that a slow read adds to, so that a store which stays slow ends those waits too. */
@@ -80,8 +81,7 @@ final class RollWatch {
 
     void run() {
         // Spread out, since all the nodes lose their controller at once.
-        long patience =
-                MembershipTimes.VOUCH_LEASE + node.fibers().random().nextLong(MembershipTimes.LONGEST_PROBE_GAP);
+        long patience = SafetyTimes.CATALOG_LEASE + node.fibers().random().nextLong(MembershipTimes.LONGEST_PROBE_GAP);
         long gap = FIRST_GAP_MILLIS;
         while (true) {
             boolean wanted = node.now() < wantedUntil && !node.bucket().budget().underPressure();

@@ -50,9 +50,9 @@ public final class Branches {
     }
 
     /** One for each shard. The index has a retention. */
-    public CompletableFuture<List<HistorySummary>> summarys(IndexMetadata index, HistorySummary.Span span) {
+    public CompletableFuture<List<HistorySummary>> summaries(IndexMetadata index, HistorySummary.Span span) {
         return snapshots.offFiber(
-                () -> snapshots.primaries().whileExists(index, catalogs).summarys(index, span));
+                () -> snapshots.primaries().whileExists(index, catalogs).summaries(index, span));
     }
 
     /** Completes once the new index is in the catalog. It has every write that was acknowledged before this call. */

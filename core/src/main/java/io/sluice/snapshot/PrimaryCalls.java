@@ -91,7 +91,7 @@ public record PrimaryCalls(Fibers fibers, Transport transport, ClusterView clust
                         index.name(), shard, WAY_BACK, new RewindRequest(id, shard, instantMillis), RewindPlan.class));
     }
 
-    List<HistorySummary> summarys(IndexMetadata index, HistorySummary.Span span) {
+    List<HistorySummary> summaries(IndexMetadata index, HistorySummary.Span span) {
         return fibers.map(
                 index.shardIds(),
                 span.isInMinutes() ? AT_ONCE : READING_AT_ONCE,

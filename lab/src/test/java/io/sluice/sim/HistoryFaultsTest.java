@@ -209,7 +209,7 @@ final class HistoryFaultsTest {
         rig.world.runFor(2_000);
         writeFor(4);
         var span = new HistorySummary.Span(0, 0, 60_000);
-        assertThat(rig.finish(branches().summarys(source(), span)).getFirst().earliestMillis())
+        assertThat(rig.finish(branches().summaries(source(), span)).getFirst().earliestMillis())
                 .isLessThanOrEqualTo(instants.getFirst());
         instants.forEach(this::rewind);
     }
@@ -352,7 +352,8 @@ final class HistoryFaultsTest {
         restartAfter(() -> rig.node.storeFaults().unwritable = _ -> false);
         rig.world.runFor(2_000);
         var span = new HistorySummary.Span(0, Long.MAX_VALUE / DAY * DAY, DAY);
-        HistorySummary history = rig.finish(branches().summarys(source(), span)).getFirst();
+        HistorySummary history =
+                rig.finish(branches().summaries(source(), span)).getFirst();
         assertThat(history.writes().counts().values().stream()
                         .mapToLong(each -> each.total())
                         .sum())

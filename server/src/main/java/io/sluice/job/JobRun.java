@@ -7,6 +7,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.format.Stored;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
+import io.sluice.runtime.SafetyTimes;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,9 +25,6 @@ public final class JobRun {
 
     /** A runner is told when the wishes change, and looks this often in case it was not. */
     private static final long LOOK_MILLIS = 5_000;
-
-    /** For how long a runner goes on after it last saw its name in the record. */
-    private static final long LEASE_MILLIS = 60_000;
 
     /** For how long a look may hold up the node's changes to the catalog. */
     private static final long HURRIED_LOOK_MILLIS = 5_000;
@@ -115,7 +113,7 @@ public final class JobRun {
 
     /** Returns only if this was the job's runner within the last minute. */
     public void requireLease() {
-        while (!over && confirmed.ageMillis() > LEASE_MILLIS) look();
+        while (!over && confirmed.ageMillis() > SafetyTimes.RUNNER_LEASE) look();
         if (!store.wanted().getAsBoolean()) throw new CancellationException("the job is no longer this node's");
     }
 

@@ -12,6 +12,7 @@ import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
 import io.sluice.json.Json;
 import io.sluice.runtime.Deadline;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.sim.SimBucket;
 import io.sluice.sim.SimFibers;
 import io.sluice.sim.SimStore;
@@ -161,7 +162,7 @@ final class BucketCatalogTest {
         assertThat(starting.hearsOfChanges()).isFalse();
         assertThat(starting.freshness().ageMillis())
                 .as("a search that read the catalog itself may still be answered")
-                .isLessThan(CatalogService.MAX_AGE_MILLIS);
+                .isLessThan(SafetyTimes.CATALOG_MAX_AGE);
 
         starting.onJoined();
         world.runFor(1_000);
@@ -234,7 +235,7 @@ final class BucketCatalogTest {
         assertThat(reader.current().indices()).isEmpty();
 
         CompletableFuture<Void> spread = writer.spreadNames();
-        world.runFor(CatalogService.LEASE_MILLIS);
+        world.runFor(SafetyTimes.CATALOG_LEASE);
         assertThat(spread).isNotDone();
         world.runFor(1_000);
         assertThat(spread).isCompleted();
@@ -295,7 +296,7 @@ final class BucketCatalogTest {
         World world = new World(1);
         SharedCatalog untold = share(world, "untold", SharedCatalog.Audience.NONE);
         var _ = untold.update(create("old"));
-        world.runFor(CatalogService.MAX_AGE_MILLIS);
+        world.runFor(SafetyTimes.CATALOG_MAX_AGE);
         String old = untold.current().indices().get("old").uuid();
         assertThat(untold.mayHaveNewNames(old)).isTrue();
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.id.ShardId;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.sim.SimBucket;
 import io.sluice.sim.SimFibers;
 import io.sluice.sim.SimNetwork;
@@ -33,8 +34,8 @@ final class FootingTest {
 
         known = true;
         assertThat(joining.leaseMillis()).isLessThan(joining.freshness().ageMillis());
-        world.runFor(CatalogService.LEASE_MILLIS);
-        assertThat(joining.leaseMillis()).isEqualTo(CatalogService.LEASE_MILLIS);
+        world.runFor(SafetyTimes.CATALOG_LEASE);
+        assertThat(joining.leaseMillis()).isEqualTo(SafetyTimes.CATALOG_LEASE);
     }
 
     @Test

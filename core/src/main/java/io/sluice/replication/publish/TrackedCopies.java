@@ -4,6 +4,7 @@ import io.sluice.format.Owner;
 import io.sluice.id.CheckpointId;
 import io.sluice.replication.message.CopyReport;
 import io.sluice.replication.message.MergeReport;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.shard.Crowding;
 import io.sluice.shard.Freshness;
 import io.sluice.shard.ReplicaDisk;
@@ -28,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * than a proof's lifetime ago.
  */
 final class TrackedCopies {
-    /** A proof's lifetime, with a margin for clocks that run at slightly different rates. */
-    static final long PROOF_LIFETIME_MILLIS = Freshness.LIMIT_MILLIS + 100;
-
     private static final long SILENCE_MILLIS = 3_000;
     /** A node can be alive to the controller and cut off from this writer for good. It must not pin objects for ever. */
     static final long ABANDON_MILLIS = 10 * 60_000;
@@ -102,7 +100,7 @@ final class TrackedCopies {
 
     /** The proposed list is stored, so no proof that names a dropped copy can be newer than this. */
     void onPublished(long now) {
-        leavingUntil.replaceAll((_, until) -> Math.min(until, now + PROOF_LIFETIME_MILLIS));
+        leavingUntil.replaceAll((_, until) -> Math.min(until, now + SafetyTimes.DROPPED_COPY_SERVES));
     }
 
     void onReport(String node, CopyReport report, long now) {

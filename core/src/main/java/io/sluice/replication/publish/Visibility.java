@@ -5,6 +5,7 @@ import io.sluice.id.ShardId;
 import io.sluice.replication.message.AwaitVisible;
 import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.schema.OneField;
 import io.sluice.schema.Records;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,7 @@ final class Visibility {
         if (everywhere == null) {
             byte[] request = Records.toBytes(new AwaitVisible(shard, checkpoint));
             // By then any proof of an earlier checkpoint has run out, so a silent copy either has this one or refuses.
-            long deadline = publishedAt + TrackedCopies.PROOF_LIFETIME_MILLIS;
+            long deadline = publishedAt + SafetyTimes.DROPPED_COPY_SERVES;
             everywhere = CompletableFuture.allOf(trackedCopies.followers().stream()
                     .map(copy -> node.fibers().run(() -> awaitCopy(copy, request, deadline)))
                     .toArray(CompletableFuture<?>[]::new));

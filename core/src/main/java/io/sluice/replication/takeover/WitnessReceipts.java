@@ -5,6 +5,7 @@ import io.sluice.format.Keys;
 import io.sluice.runtime.Changes;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
+import io.sluice.runtime.SafetyTimes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +30,6 @@ public final class WitnessReceipts {
 
     /** While the head can be neither read nor written. */
     private static final long REREAD_MILLIS = 1_000;
-
-    /** For this long, a head that was found unsealed lets the writer acknowledge on receipts alone. */
-    private static final long UNSEALED_FOR_MILLIS = 5_000;
-
-    /** By then that time is over, even on another clock. */
-    static final long LOOK_EXPIRED_MILLIS = UNSEALED_FOR_MILLIS + 200;
 
     /** The witnesses that a head leaves out, and what it says for that reason. */
     private record Stance(List<String> doubted, Head.@Nullable Testimony testimony) {
@@ -142,7 +137,7 @@ public final class WitnessReceipts {
         }
         due = slots;
         awaited = 0;
-        if (alarms > alarmsRefuted || (mayFollowASeal && unsealedAt.ageMillis() >= UNSEALED_FOR_MILLIS))
+        if (alarms > alarmsRefuted || (mayFollowASeal && unsealedAt.ageMillis() >= SafetyTimes.UNSEALED_LEASE))
             lookAtHead(onHeadNeeded, tryEndIfSealed);
     }
 

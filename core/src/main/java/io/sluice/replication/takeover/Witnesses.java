@@ -9,6 +9,7 @@ import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.takeover.WitnessInquiry.Heard;
 import io.sluice.runtime.Fibers;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.runtime.Signal;
 import io.sluice.schema.Fixed64;
 import io.sluice.schema.OneField;
@@ -41,9 +42,6 @@ public final class Witnesses {
 
     /** The others hold the time of the start. */
     private static final int TOKEN_BITS_FOR_QUESTIONS = 20;
-
-    /** A witness that is silent or refuses calls for this long counts as gone, or one cut link would hold up a failover for good. */
-    private static final long LONGEST_WAIT_MILLIS = 8_000;
 
     private final NodeContext node;
     private final LogLengths lengths;
@@ -139,8 +137,8 @@ public final class Witnesses {
         // Only a lone writer of release 0.5.0 acknowledges more than such a head counts.
         if (inquiry.headStandsIn())
             inquiry.ask(witnesses.filter(layout::isAlive).toList(), PATIENCE_MILLIS);
-        else inquiry.ask(witnesses.toList(), LONGEST_WAIT_MILLIS);
-        long lookExpiresAt = sealedAt + WitnessReceipts.LOOK_EXPIRED_MILLIS;
+        else inquiry.ask(witnesses.toList(), SafetyTimes.WITNESS_AWAITED);
+        long lookExpiresAt = sealedAt + SafetyTimes.BETWEEN_SEALS;
         if (!inquiry.hasWarnedWriter() && node.now() < lookExpiresAt && hasStoredASlot(head))
             node.fibers().sleep(Math.max(0, lookExpiresAt - node.now()));
         return inquiry.slots();
@@ -170,7 +168,11 @@ public final class Witnesses {
 
     private CompletableFuture<Heard> call(String witness, String writer) {
         return node.transport()
-                .call(witness, Messages.SLOTS_WITNESSED, OneField.of(writer), Duration.ofMillis(LONGEST_WAIT_MILLIS))
+                .call(
+                        witness,
+                        Messages.SLOTS_WITNESSED,
+                        OneField.of(writer),
+                        Duration.ofMillis(SafetyTimes.WITNESS_AWAITED))
                 .thenApply(reply -> Records.fromBytes(reply, Heard.class));
     }
 

@@ -6,6 +6,7 @@ import io.sluice.format.Owner;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.CopyReport;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.shard.Crowding;
 import io.sluice.shard.ReplicaDisk;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 final class TrackedCopiesTest {
-    private static final long LIFETIME = TrackedCopies.PROOF_LIFETIME_MILLIS;
+    private static final long LIFETIME = SafetyTimes.DROPPED_COPY_SERVES;
 
     private final TrackedCopies trackedCopies =
             new TrackedCopies(new Owner.Base(null, null, List.of("a", "b"), List.of()));

@@ -12,6 +12,7 @@ import io.sluice.id.ShardId;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Moment;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ public final class CatalogEditor {
 
     private static final Executor BEFORE_TELLING_AGAIN = CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
     private static final Executor AFTER_A_LEASE =
-            CompletableFuture.delayedExecutor(CatalogService.LEASE_MILLIS, TimeUnit.MILLISECONDS);
+            CompletableFuture.delayedExecutor(SafetyTimes.CATALOG_LEASE, TimeUnit.MILLISECONDS);
 
     private final CatalogService catalogs;
     private final WriteRouter writes;

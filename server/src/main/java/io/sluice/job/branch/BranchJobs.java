@@ -155,7 +155,7 @@ public final class BranchJobs {
         IndexMetadata source = plan.source();
         long earliest = earliest(
                 source,
-                Failures.await(branches.summarys(source, new HistorySummary.Span(0, 0, WriteSeries.MINUTE_MILLIS))));
+                Failures.await(branches.summaries(source, new HistorySummary.Span(0, 0, WriteSeries.MINUTE_MILLIS))));
         if (instantMillis < earliest)
             throw SluiceException.illegalArgument("cannot rewind [" + source.name() + "] to "
                     + Instants.print(instantMillis) + ": its history begins at " + Instants.print(earliest));

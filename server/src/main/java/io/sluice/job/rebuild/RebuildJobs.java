@@ -187,7 +187,7 @@ public final class RebuildJobs {
         IndexMetadata index = means.catalog().current().indices().get(target);
         return index == null
                 || index.retentionMillis() == 0
-                || branches.summarys(index, new HistorySummary.Span(0, 0, WriteSeries.MINUTE_MILLIS))
+                || branches.summaries(index, new HistorySummary.Span(0, 0, WriteSeries.MINUTE_MILLIS))
                         .handle((_, failure) -> failure == null)
                         .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
                         .join();

@@ -2,11 +2,11 @@ package io.sluice.search.answer;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sluice.binary.Decoder;
-import io.sluice.catalog.CatalogService;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Token;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.search.aggregation.Output;
 import io.sluice.search.aggregation.TallyBucket;
 import io.sluice.search.aggregation.Workspace;
@@ -100,7 +100,7 @@ public record Answer(
                     "the catalog of indices, or a document that the query names, grew older than " + limitMillis
                             + " ms while the answer was on its way");
         long ageMillis = catalog.ageMillis();
-        if (ageMillis <= Math.max(CatalogService.MAX_AGE_MILLIS, search.task().maxAgeMillis())) return null;
+        if (ageMillis <= Math.max(SafetyTimes.CATALOG_MAX_AGE, search.task().maxAgeMillis())) return null;
         return new SluiceException(
                 503,
                 "cluster_block_exception",

@@ -9,6 +9,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.load.SearchJobKind;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.Schemas;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.search.gather.Gathered;
 import io.sluice.search.gather.Gatherer;
 import io.sluice.search.gather.Renewal;
@@ -158,7 +159,7 @@ public final class Answers {
 
     /** A slow search outlasts the reading of the catalog that it began with. A later one will do if its indices have the same names. */
     private Freshness renewed(Freshness readAt, Catalog resolvedBy, ResolvedSearch search) {
-        if (readAt.ageMillis() < CatalogService.MAX_AGE_MILLIS - Renewal.MARGIN_MILLIS) return readAt;
+        if (readAt.ageMillis() < SafetyTimes.CATALOG_MAX_AGE - Renewal.MARGIN_MILLIS) return readAt;
         Freshness latest = catalog.freshness();
         Catalog now = catalog.current();
         boolean same = search.shards().stream()

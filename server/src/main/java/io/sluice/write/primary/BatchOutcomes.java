@@ -3,6 +3,7 @@ package io.sluice.write.primary;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.write.Outcome;
 import io.sluice.write.message.BatchStamp;
 import java.util.LinkedHashMap;
@@ -16,10 +17,6 @@ import org.jspecify.annotations.Nullable;
  * no longer than a sender can retry. Not thread-safe. Times are milliseconds on this process's monotonic clock.
  */
 final class BatchOutcomes {
-    /** Twice as long as a router retries. */
-    static final long KEEP_RECEIPT_MILLIS = 60_000;
-
-    static final long KEEP_SENDER_MILLIS = 600_000;
     private static final int MAX_REASON_CHARS = 300;
 
     private final Map<Long, Sender> senders = new LinkedHashMap<>();
@@ -53,9 +50,9 @@ final class BatchOutcomes {
 
     /** A dropped receipt raises the mark, so a batch that is very late is refused and not applied again. */
     void expire(long nowMillis) {
-        senders.values().removeIf(sender -> nowMillis - sender.heardMillis >= KEEP_SENDER_MILLIS);
+        senders.values().removeIf(sender -> nowMillis - sender.heardMillis >= SafetyTimes.SENDER_KEPT);
         for (Sender sender : senders.values()) {
-            if (nowMillis - sender.heardMillis >= KEEP_RECEIPT_MILLIS && !sender.outcomes.isEmpty()) {
+            if (nowMillis - sender.heardMillis >= SafetyTimes.BATCH_OUTCOME_KEPT && !sender.outcomes.isEmpty()) {
                 sender.mark = sender.outcomes.lastKey() + 1;
                 sender.outcomes.clear();
             }

@@ -2,6 +2,7 @@ package io.sluice.write.primary;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.write.JobCounts;
 import io.sluice.write.JobTally;
 import java.time.Duration;
@@ -10,9 +11,6 @@ import java.util.TreeMap;
 
 /** The tallies of the jobs that write to a shard. Not thread-safe. Times are milliseconds on this process's monotonic clock. */
 final class JobTallies {
-    /** Far longer than a replaced runner goes on sending, and than what it sends can be on its way. */
-    private static final long KEEP_CLOSED_MILLIS = BatchOutcomes.KEEP_SENDER_MILLIS;
-
     /** Nobody closes those that a restored shard has from its commit point. */
     private static final long KEEP_OPEN_MILLIS = Duration.ofDays(365).toMillis();
 
@@ -36,7 +34,7 @@ final class JobTallies {
     void expire(long nowMillis) {
         byJob.values()
                 .removeIf(heard -> nowMillis - heard.atMillis()
-                        >= (heard.tally().next() == JobTally.CLOSED ? KEEP_CLOSED_MILLIS : KEEP_OPEN_MILLIS));
+                        >= (heard.tally().next() == JobTally.CLOSED ? SafetyTimes.ENDED_JOB_KEPT : KEEP_OPEN_MILLIS));
     }
 
     /** They come last, and are left out if there are none. */

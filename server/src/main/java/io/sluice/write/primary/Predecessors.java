@@ -5,6 +5,7 @@ import io.sluice.binary.Encoder;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.id.ShardId;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.runtime.Scheduler;
 import io.sluice.transport.Transport;
 import java.time.Duration;
@@ -23,7 +24,7 @@ final class Predecessors {
     private static final Transport.Action ACTION = new Transport.Action("write-times", Transport.Lane.CONTROL);
 
     /** No query is held for longer. */
-    private static final Duration USEFUL_FOR = Duration.ofSeconds(30);
+    private static final Duration USEFUL_FOR = Duration.ofMillis(SafetyTimes.REQUEST_DEADLINE);
 
     private record Term(ShardId shard, long number) {}
 

@@ -2,6 +2,7 @@ package io.sluice.write.primary;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.runtime.SafetyTimes;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -10,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** When a shard's latest checkpoints were written and published, so that a request which was held up can tell what came after it. Thread-safe. */
 final class WriteTimes {
-    /** Longer than any request is held. */
-    private static final long KEPT_MILLIS = 120_000;
-
     /**
      * Its writes were made no later, and it was published no earlier, than these times. The first is by the monotonic clock, which never makes
      * an age too large. The second is by the {@link SendTimeClock}, which never makes one too small.
@@ -111,7 +109,7 @@ final class WriteTimes {
         long postmark = postmarkOf(nowMillis);
         published.add(new Checkpoint(captured.lastSeqNo(), captured.lastWriteMillis(), postmark));
         Checkpoint oldest = published.removeFirst();
-        while (!published.isEmpty() && postmark - published.getFirst().publishedMillis() > KEPT_MILLIS)
+        while (!published.isEmpty() && postmark - published.getFirst().publishedMillis() > SafetyTimes.WRITE_TIMES_KEPT)
             oldest = published.removeFirst();
         published.addFirst(oldest);
     }

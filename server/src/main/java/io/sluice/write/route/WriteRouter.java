@@ -12,6 +12,7 @@ import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Moment;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.runtime.Scheduler;
 import io.sluice.transport.Transport;
 import io.sluice.write.Operation;
@@ -39,8 +40,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes document requests on any node and has the primaries carry them out. Thread-safe, and no call blocks. */
 public final class WriteRouter implements AutoCloseable {
-    /** From a request's arrival to its deadline. A primary's receipts must outlast it. */
-    public static final Duration MAX_WAIT = Duration.ofSeconds(30);
+    /** From a request's arrival to its deadline. */
+    public static final Duration MAX_WAIT = Duration.ofMillis(SafetyTimes.REQUEST_DEADLINE);
 
     private static final Duration MAX_HASTENING_WAIT = Duration.ofSeconds(2);
     private static final Duration MAX_MERGE_WAIT = Duration.ofDays(1);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.CatalogService.Change;
 import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.StoredTemplates.TemplateKind;
@@ -18,6 +17,7 @@ import io.sluice.memory.MemoryBudget;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.admin.indices.ChangeRequests;
 import io.sluice.runtime.Deadline;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.FakeCatalog;
 import io.sluice.write.route.WriteRouter;
@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogEditorTest {
-    private static final Duration LEASE = Duration.ofMillis(CatalogService.LEASE_MILLIS);
+    private static final Duration LEASE = Duration.ofMillis(SafetyTimes.CATALOG_LEASE);
 
     private final FakeCatalog catalog = new FakeCatalog(1, "{}");
     private final FakeView view = new FakeView("a");

@@ -13,6 +13,7 @@ import io.sluice.membership.MemberHost;
 import io.sluice.membership.MemberSettings;
 import io.sluice.probe.SameBucket;
 import io.sluice.runtime.Fibers;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.sim.SimFibers;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -106,7 +107,7 @@ final class ElectedNode implements MemberHost {
                 return new Catalog(old.clusterUuid(), old.version(), old.indices(), List.of(change));
             }));
             while (true) {
-                if (told.acknowledged() && told.missesAbsent()) fibers.sleep(CatalogService.LEASE_MILLIS);
+                if (told.acknowledged() && told.missesAbsent()) fibers.sleep(SafetyTimes.CATALOG_LEASE);
                 if (told.acknowledged() && catalog.knowsMembers()) return version[0];
                 fibers.sleep(200);
                 told = fibers.await(catalog.update(same -> same));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.index.ShardView;
 import io.sluice.json.Json;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.WriteCondition;
@@ -126,7 +127,7 @@ class PrimaryModelTest {
 
     /** A late copy of an earlier batch gets its first answer or is refused, and the next get shows that it did nothing. */
     private void repeat() {
-        sent.removeIf(old -> rig.nowMillis - old.sentMillis() >= BatchOutcomes.KEEP_SENDER_MILLIS);
+        sent.removeIf(old -> rig.nowMillis - old.sentMillis() >= SafetyTimes.SENDER_KEPT);
         if (sent.isEmpty()) return;
         Sent old = sent.get(sent.size() - 1 - random.nextInt(Math.min(sent.size(), 12)));
         BatchStamp stamp = old.request().stamp();

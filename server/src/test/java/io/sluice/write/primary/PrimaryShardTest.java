@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.index.ShardView;
 import io.sluice.index.document.MetadataFields;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.Outcome;
@@ -242,9 +243,9 @@ class PrimaryShardTest {
     void theWriterStateShrinksOnceSendersAreIdle() throws IOException {
         rig.write(IntStream.range(0, 500).mapToObj(i -> index("d" + i, "{}")).toArray(Operation[]::new));
         assertThat(rig.publish().writerState().length).isLessThan(4000);
-        rig.pass(BatchOutcomes.KEEP_RECEIPT_MILLIS);
+        rig.pass(SafetyTimes.BATCH_OUTCOME_KEPT);
         assertThat(rig.publish().writerState().length).isLessThan(27);
-        rig.pass(BatchOutcomes.KEEP_SENDER_MILLIS);
+        rig.pass(SafetyTimes.SENDER_KEPT);
         assertThat(rig.publish().writerState()).hasSize(11);
     }
 

@@ -7,6 +7,7 @@ import io.sluice.format.KeptBucket;
 import io.sluice.format.LogSlot;
 import io.sluice.format.Manifest;
 import io.sluice.index.document.Amendment;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.shard.CommitPoint;
 import io.sluice.write.Revision;
 import java.io.IOException;
@@ -50,8 +51,8 @@ class WriteFormatFuzzTest {
                         .toList(),
                 bytes -> {
                     WriteLedger ledger = new WriteLedger(new CommitPoint(List.of(), new byte[0], bytes, 0, 0), 0);
-                    ledger.receipts().expire(BatchOutcomes.KEEP_RECEIPT_MILLIS);
-                    ledger.writerState(BatchOutcomes.KEEP_RECEIPT_MILLIS);
+                    ledger.receipts().expire(SafetyTimes.BATCH_OUTCOME_KEPT);
+                    ledger.writerState(SafetyTimes.BATCH_OUTCOME_KEPT);
                 });
     }
 }

@@ -65,7 +65,7 @@ public final class HistoryEndpoints {
         HistorySummary.Span span = span(request);
         return resolver.latest().thenCompose(catalog -> {
             IndexMetadata index = BranchJobs.requireHistory(BranchJobs.source(request.required("index"), catalog));
-            return branches.summarys(index, span).thenApply(shards -> RestResponse.ok(describe(index, span, shards)));
+            return branches.summaries(index, span).thenApply(shards -> RestResponse.ok(describe(index, span, shards)));
         });
     }
 
