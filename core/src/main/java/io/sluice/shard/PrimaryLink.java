@@ -15,8 +15,12 @@ public interface PrimaryLink {
      */
     Admission admit(long bytes, boolean mayWait);
 
-    /** Completes once the record and all before it are in the remote log. Call it in the order of applying. */
-    CompletableFuture<Void> append(byte[] record);
+    /**
+     * Completes once the record and all before it are in the remote log. Call it in the order of applying.
+     *
+     * @param maxSeqNo the shard's highest sequence number, with this record's writes
+     */
+    CompletableFuture<Void> append(byte[] record, long maxSeqNo);
 
     /** Completes once all records so far are stored, and the log was unsealed at some instant after this call. */
     CompletableFuture<Void> confirm();

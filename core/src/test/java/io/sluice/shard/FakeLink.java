@@ -41,7 +41,7 @@ public final class FakeLink implements PrimaryLink {
     }
 
     @Override
-    public CompletableFuture<Void> append(byte[] record) {
+    public CompletableFuture<Void> append(byte[] record, long maxSeqNo) {
         records.add(record);
         admittedAtLastAppend = admittedBytes.get();
         return stored;

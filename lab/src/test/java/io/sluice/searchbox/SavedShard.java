@@ -98,7 +98,7 @@ final class SavedShard implements Closeable {
         }
 
         @Override
-        public CompletableFuture<Void> append(byte[] record) {
+        public CompletableFuture<Void> append(byte[] record, long maxSeqNo) {
             return CompletableFuture.allOf();
         }
 

@@ -125,7 +125,7 @@ final class ScratchShard implements LocalCopies, Closeable {
         }
 
         @Override
-        public CompletableFuture<Void> append(byte[] record) {
+        public CompletableFuture<Void> append(byte[] record, long maxSeqNo) {
             log.add(record);
             return done();
         }

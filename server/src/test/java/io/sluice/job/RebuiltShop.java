@@ -331,7 +331,7 @@ final class RebuiltShop implements Transport, Closeable {
         }
 
         @Override
-        public CompletableFuture<Void> append(byte[] record) {
+        public CompletableFuture<Void> append(byte[] record, long maxSeqNo) {
             return confirm();
         }
 

@@ -83,7 +83,7 @@ final class ModelPrimary implements Primary {
         return link.append(ByteBuffer.allocate(RECORD_BYTES)
                         .putLong(assigned)
                         .putInt(operation)
-                        .array())
+                        .array(), assigned)
                 .thenApply(_ -> assigned);
     }
 

@@ -208,9 +208,8 @@ public final class PrimaryTerm {
     }
 
     /** Adds a record to the log, to be published within the refresh interval of this moment. Any thread may call it. */
-    CompletableFuture<Void> append(byte[] record) {
+    CompletableFuture<Void> append(byte[] record, long maxSeqNo) {
         long interval = refreshMillis();
-        long maxSeqNo = node.host().maxSeqNoOf(record);
         long dueAfter = Freshness.dueAfterMillis(node.host().refreshIntervalMillis(shard));
         Runnable onAcknowledged = () -> acknowledged.onAcknowledged(maxSeqNo, Moment.now(node.fibers()), dueAfter);
         CompletableFuture<Void> stored = history.recent().append(record, node.now() + interval, onAcknowledged);

@@ -22,8 +22,8 @@ record PrimaryTermLink(Fibers fibers, Writer writer, PrimaryTerm primaryTerm) im
     }
 
     @Override
-    public CompletableFuture<Void> append(byte[] record) {
-        return unlessFailed(() -> primaryTerm.append(record));
+    public CompletableFuture<Void> append(byte[] record, long maxSeqNo) {
+        return unlessFailed(() -> primaryTerm.append(record, maxSeqNo));
     }
 
     @Override

@@ -416,7 +416,7 @@ final class PrimaryShard implements Primary {
                     ledger.lastRecord() + 1, definition, request.stamp(), receipt, batch.written(), tally);
             ledger.record(record, now());
             dirty = true;
-            CompletableFuture<Void> stored = link.append(record.toBytes());
+            CompletableFuture<Void> stored = link.append(record.toBytes(), ledger.maxSeqNo());
             if (tail != null) tail.add(batch.written(), stored);
             maxSeqNo = ledger.maxSeqNo();
             return stored;

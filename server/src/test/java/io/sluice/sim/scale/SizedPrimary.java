@@ -67,7 +67,7 @@ final class SizedPrimary implements Primary {
         ((Admission.Granted) link.admit(bytes, false)).close();
         apply(bytes);
         long assigned = seqNo;
-        return link.append(new Encoder().number(assigned).number(bytes).toBytes())
+        return link.append(new Encoder().number(assigned).number(bytes).toBytes(), assigned)
                 .thenApply(_ -> assigned);
     }
 
