@@ -11,8 +11,8 @@ public interface Freshness {
     /** A copy refuses searches once that instant is older than this. */
     long LIMIT_MILLIS = 10_000;
 
-    /** The age of a copy that may lack a write, and cannot tell since when. */
-    long UNKNOWN_AGE_MILLIS = Duration.ofDays(36_500).toMillis();
+    /** The age of a copy that may lack a write, and cannot tell since when. A search can ask for a longer one. */
+    long UNKNOWN_AGE_MILLIS = Duration.ofDays(10_000).toMillis();
 
     /** A refresh interval under which not even a write of unknown age is due. */
     long NEVER_DUE_MILLIS = 2 * UNKNOWN_AGE_MILLIS;

@@ -2,6 +2,7 @@ package io.sluice.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.json.TimeValues;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.id.ShardId;
@@ -185,6 +186,8 @@ final class OverdueWritesTest {
 
         assertThat(serves(replica, BUSY)).isFalse();
         assertThat(status(replica, BUSY).proofAgeMillis()).isEqualTo(NodeStatus.CopyStatus.NO_PROOF);
+        assertThat(ageMillis(replica, BUSY))
+                .isLessThan(TimeValues.parse("max_staleness", "20000d").toMillis());
         assertThat(serves(replica, IDLE)).isTrue();
         assertThat(serves(replica, RARE)).isTrue();
     }
