@@ -80,10 +80,12 @@ final class ModelPrimary implements Primary {
         ((Admission.Granted) link.admit(RECORD_BYTES, false)).close();
         apply(operation);
         long assigned = seqNo;
-        return link.append(ByteBuffer.allocate(RECORD_BYTES)
-                        .putLong(assigned)
-                        .putInt(operation)
-                        .array(), assigned)
+        return link.append(
+                        ByteBuffer.allocate(RECORD_BYTES)
+                                .putLong(assigned)
+                                .putInt(operation)
+                                .array(),
+                        assigned)
                 .thenApply(_ -> assigned);
     }
 

@@ -2,10 +2,10 @@ package io.sluice.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.json.TimeValues;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.id.ShardId;
+import io.sluice.json.TimeValues;
 import io.sluice.replication.follow.Copy;
 import io.sluice.replication.message.Messages;
 import io.sluice.shard.Freshness;

@@ -1,0 +1,86 @@
+# The age of a write that was never published
+
+## The problem
+
+A copy answered if its checkpoint had been the latest within 10 s. While a primary cannot publish, an old checkpoint stays the latest. With full disks, searches got a 200 for minutes without 661 acknowledged writes. Failing uploads, a slow failover and a replay that fails do the same.
+
+We first taught the simulator's judge to count from acknowledgments. The release then understated a copy's age in 135 of 200 ordinary schedules, mostly by a second or two.
+
+A copy should refuse 10 s after a write that it lacks was due. Four things made that hard:
+
+- A writer can acknowledge a write and die, so that only its log knows.
+- An idle shard must go on answering, though it shares that log with a busy one.
+- An idle node may make 0.5 requests a second and makes 0.45. A steady one may make 5 and makes 4.7.
+- No clocks may be compared, and a cluster at feature level 2 can store nothing new.
+
+## How a copy can know
+
+Only the last was built. The costs of the others are counted, and not measured.
+
+| Way | Against it |
+|---|---|
+| Refuse whenever the writer is silent | Idle shards stop in every slow failover |
+| Probe the log's next slot with each read of the head | An idle node makes 0.78 requests a second. A steady one reads all ten slots a second as soon as one shard with a long interval holds the log's start back |
+| Mark a shard in the head before its first unpublished write is acknowledged | Acknowledgments wait for heads, which are written one after another. It needs a new format |
+| Put a summary of all shards into each slot, and search for the last | It needs a new format, and an idle node must still probe |
+| **Ask the writer, and read its log when it is silent** | Chosen |
+
+The writer's answer is not in the bucket, so we asked what it could get wrong. It is a statement about the writer's own past, by the only process that can acknowledge in that term, and it is dated from the question on the asker's clock. A delay makes it prove less. Being deposed does not make it false, and the read of the head still rules out a successor. No lease and no failure detector is involved, and with no answer at all the bucket alone decides.
+
+Writes are told apart by sequence number. Our first sketch went by the head's start of the log, but one stuck shard holds that back for all, and an idle shard's last record, long published, would have looked overdue.
+
+## Details that took thought
+
+| Case | Decision |
+|---|---|
+| An answer says that nothing is unpublished, and the copy has not fetched that checkpoint yet | The checkpoint is itself a write that the copy lacks. Otherwise a copy would serve a minute-old state as fresh just as a stall ends |
+| A free slot may have been deleted by cleanup | The head is read after it |
+| `refresh_interval` is -1, which a primary treats as 30 s | Never due. That user has not asked to see the write |
+| The interval is lowered | The moment at which a copy was last current never goes back, so old writes get their 10 s from the change |
+| It is raised | The writer reports the interval under which it took the write. Going by the shortest interval that the copy had seen would have refused for 19 s after each raise to -1 under load |
+| A copy opens with no writer to ask, and finds records | Nothing can date them without comparing clocks. It reports 10,000 days. We first chose 100 years, which no search could accept, since durations are capped at 73 |
+| The planner hands primaries only to copies that serve | It is told whether a copy has the latest checkpoint. Otherwise a stalled primary could never be replaced by plan |
+
+`model/unseen-writes.pml` has one step of time and nine broken variants. With three slots and the question and the reading as two processes, it ran out of memory at 34 million states. With two slots and one process it has 1.4 million.
+
+## What it costs
+
+In the simulator of requests, with 12 nodes and 16 shards, three seeds each:
+
+| | Before | After |
+|---|---|---|
+| Steady: requests a second for each node | 4.71, 4.70, 4.70 | 4.70, 4.72, 4.71 |
+| Idle | 0.45, 0.45, 0.45 | 0.45, 0.45, 0.45 |
+| Acknowledgment p99, ms | 228, 224, 226 | 218, 219, 222 |
+| Freshness p99, s | 1.120, 1.110, 1.116 | 1.109, 1.108, 1.120 |
+| A zone lost, or the cap halved: samples of a refusing replica | 0 | 0 |
+
+Each node also makes one call a second to each writer that it follows.
+
+On four real nodes, of which one replica ran this code and the rest 0.5.0, in one run: the new node had to read the log, and made 3.0 requests a second beside 1.7 and 2.2 for the old replicas. It refused none of 112 searches. The writer was then killed while no node could store a pack. The busy index refused after 8.4 s on the new node and still answered 200 on an old one. The idle index answered all of 122 searches.
+
+A shard that has taken a write now stops answering about 11 s into any stall of publishing, where it used to answer without that write. That includes a shard with a damaged log slot, until the slot is mended or given up.
+
+## Under a cap far below the need
+
+This was the cost that we had not foreseen. At a quarter of the requests that a cluster needs, the release refused nothing, but its answers lacked writes for up to 16 s. Publishing and fetching now share 11 s, of which fetching alone had 10.
+
+We guessed that the refreshes which a writer leaves out were the cause, and limiting those helped little. Traces showed packs and heads waiting for 6 s behind slots. The rows are for four nodes at 4.5 requests a second, for 120 s:
+
+| Design | Seeds with a refusal | Worst freshness: mean of the seeds, s | Longest gap between acknowledgments: mean, s |
+|---|---|---|---|
+| The release, which answered | 0 of 72 | 10.6 | 5.7 |
+| Refusing, with no other change | 12 of 24 | 11.1 | 5.6 |
+| A refresh is put off by 2 s at most | 9 of 16 | 11.0 | 5.5 |
+| A capture follows each acknowledgment at once | 10 of 16 | 11.2 | 6.1 |
+| A writer no longer spaces its writes for a starved copy, and stretches its log further | 14 of 16 | 14.6 | 8.4 |
+| A copy asks for room once a write is 5 s overdue | 5 of 24 | 9.9 | 5.3 |
+| A slot waits for a checkpoint that is on its way | 1 of 24 | 8.6 | 8.0 |
+| **That wait, for 4 s at most, and the limit of 2 s** | 9 of 72 | 8.9 | 8.0 |
+| Much the same, and [acknowledgments wait for their checkpoint](patches/acknowledge-after-publishing.patch) | 0 of 72 | 6.2 | 6.6 |
+
+Prototypes of the chosen row had refusals in 2 of 48 and 3 of 72 seeds, so these counts are noisy. In the 72 seeds of the chosen one, 101 of 311,000 samples were refusals, against 214 of 104,000 with no change.
+
+The last row works best there, but only if it begins at the first sign of throttling. Every write to a mildly throttled store would then wait for a refresh, to spare a few seconds of refusals in a cluster that is far below its documented need. So we left it.
+
+At 9 requests a second, half the need, nothing is refused. At 3, where the release refused 0.16% of the samples and answered up to 22 s late, 6.9% are refused.
