@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * journal/change-feed.md has the reasons.
  */
 final class ChangeFeed {
-    /** That lasts a full shard about an hour of the standard updates. */
+    /** That lasts a full shard some tens of minutes of the standard updates. */
     private static final int DOCS_PER_LOG_BYTE = 2;
 
     private static final int LEAST_LOG_BYTES = 16 << 10;
