@@ -28,7 +28,7 @@ We chose (b). The speeds are alike, and neither matters: a head is encoded or de
 
 The choice was made from the constraint, and the prototype was written while (b) was being built. We expected the generated code to be much the faster. It is not, probably because it builds its own objects and the records are then copied out of those.
 
-**The change did not delete more than it added,** which was the aim. The derived codecs removed less than the schema package costs, and the conversions for level 2 come on top.
+**The change did not delete more than it added,** which was the aim. Outside the tests, the schema package added 1,033 lines. The rest gained 1,786 and lost 2,189, with feature level 1's branches among those. Each small message now needs a record where it had one line of calls, and the conversions for level 2 come on top.
 
 ## Details that took a decision
 
@@ -60,4 +60,4 @@ A start raises it to level 2, and not to the highest. A bucket that 0.5.0 ran at
 
 There were two gates against old nodes that still run. The one that marks the roll now also covers 0.4.0, and is all that remains. The other sealed a writer of 0.1.0 or 0.2.0 to see whether anyone took its shards over. It missed clusters whose coordinators were down, so the manual already told operators not to rely on it.
 
-`lab/rolling-upgrade.py` is the test that [the first rolling upgrade](rolling-upgrades.md) lacked, since its stand-in for the next release had the same layouts.
+`lab/rolling-upgrade.py` is the test that [the first rolling upgrade](rolling-upgrades.md) lacked, since its stand-in for the next release had the same layouts. It passed in both of its runs, with 3,187 and 3,138 checked writes. Its restarts are orderly, so a crash while two releases run side by side is untested.
