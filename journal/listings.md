@@ -17,7 +17,7 @@ Both asked "which jobs are unfinished?", and the answer was a listing of `jobs/o
 | Wait out the staleness | No new write | The contract gives no bound |
 | An object `jobs/open`, replaced with `If-Match` | No message to the other nodes, and no race with changes of mappings | One more single key that can be lost or damaged. A job's notes are in the catalog already, so there would be two lists to keep in step |
 | An entry in the catalog for only the jobs that create an index or go through an alias | A job on a plain name pays nothing | Shops use aliases, so few would gain. `_tasks` and resuming would still rest on a listing |
-| **An entry in the catalog for every stored job** | One list, which the controller hears of without asking | One more write at each start, and every node is told of it |
+| **An entry in the catalog for every stored job** | One list, which the controller hears of without asking | One more write before each start, and every node is told of it |
 
 Only the last was built. The order of the three writes matters, and `model/job-entry.pml` fails for each other one that was tried.
 
@@ -34,7 +34,23 @@ Two things went with this. The controller no longer lists the orders every 2 s w
 
 ## What it costs
 
-A request that waits and has at most 1,000 matches is not stored, and pays nothing. Any other job pays one write of the catalog before it starts, a message to each node, and its share of one more write in 2 s.
+A request that waits and has at most 1,000 matches is not stored, and pays nothing. Any other job waits for one write of the catalog, which it shares with the jobs that start beside it. Every node is told of that write.
+
+At first each node wrote its own jobs' entries. I expected one more round trip, and got a fight for the catalog's key, in which changes of mappings lost too. Now the controller's node writes them for all, and rests after each write for twice as long as it took, so that others get in. A node writes its own only if the controller fails or takes 2 s.
+
+These are updates of one document with `wait_for_completion=false`, on three nodes and the standard store, all on four busy cores. Times are in milliseconds, and include the query. The crowd is 12 clients for 10 s, each sending at most every 400 ms. The first two columns alternated three times.
+
+| | 0.5.0 | Each node writes | The controller writes (one run) |
+|---|---|---|---|
+| A request that waits, p50 | 207 to 253 | 206 to 266 | 216 |
+| One client's stored jobs, back to back, p50 | 233 to 283 | 341 to 456 | 491 |
+| Jobs that the crowd starts | 231 to 295 | 76 to 100 | 158 |
+| Their start, p50 | 313 to 509 | 932 to 1,146 | 677 |
+| Their start, p99 | 864 to 1,323 | 3,564 to 6,411 | 1,399 |
+| A change of a mapping beside the crowd, p50 | 299 to 467 | 595 to 821 | 256 |
+| The slowest such change | 378 to 701 | 1,337 to 3,779 | 397 |
+
+So a stored job starts about 0.25 s later than before, and the other changes of the catalog do not suffer. A client that sends back to back pays for the rest between writes. A large cluster was not measured.
 
 ## Every use of a listing
 

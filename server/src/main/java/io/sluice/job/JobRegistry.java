@@ -3,10 +3,8 @@ package io.sluice.job;
 import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
-import io.sluice.catalog.ChangeTerms;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
-import io.sluice.runtime.Deadline;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -21,14 +19,16 @@ import java.util.stream.Stream;
  * no listing of the bucket, which may be out of date, is needed to find it. model/job-entry.pml checks it. Thread-safe, and not for fibers.
  */
 final class JobRegistry {
-    private static final long POLL_MILLIS = 2;
+    static final long POLL_MILLIS = 2;
 
     private final CatalogService catalogs;
+    private final EntryWriter writer;
 
     /** Release 0.5.0 stores jobs with no entry. None can begin at feature level 3, and one that is resumed gets its entry. */
     private volatile boolean isComplete;
 
-    JobRegistry(CatalogService catalogs) {
+    JobRegistry(CatalogService catalogs, EntryWriter writer) {
+        this.writer = writer;
         this.catalogs = catalogs;
     }
 
@@ -58,14 +58,13 @@ final class JobRegistry {
         return !isComplete && Formats.atLevel(3);
     }
 
-    /** Returns once the entry is stored. It does not wait until the other nodes have been told, which a silent one would hold up. */
+    /** Returns once the entry is stored. */
     void add(long id, JobStore patient) {
-        if (!known().contains(id)) await(startAdding(id, patient), () -> known().contains(id), patient);
+        if (!known().contains(id)) await(startAdding(id), () -> known().contains(id), patient);
     }
 
-    CompletableFuture<?> startAdding(long id, JobStore patient) {
-        Deadline whileWanted = () -> patient.wanted().getAsBoolean() ? Deadline.NONE.leftMillis() : 0;
-        return catalogs.update(catalog -> catalog.with(catalog.job(id)), ChangeTerms.onTheWay(whileWanted));
+    CompletableFuture<?> startAdding(long id) {
+        return writer.add(id);
     }
 
     /** For jobs whose records have an ending. One write of the catalog takes them all. */

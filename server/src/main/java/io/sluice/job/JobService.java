@@ -52,7 +52,7 @@ public final class JobService implements AutoCloseable {
         this.cluster = cluster;
         this.runners = new JobRunners(fibers, bucket, transport, cluster, catalogs);
         this.store = runners.store();
-        this.registry = new JobRegistry(catalogs);
+        this.registry = new JobRegistry(catalogs, new EntryWriter(catalogs, transport, cluster));
         this.supervisor = new JobSupervisor(registry, runners);
     }
 
@@ -175,7 +175,7 @@ public final class JobService implements AutoCloseable {
         if (found.isPresent()
                 && found.get().ending() == null
                 && !registry.known().contains(id)) {
-            var _ = registry.startAdding(id, store.within(JobStore.WRITE_PATIENCE));
+            var _ = registry.startAdding(id);
         }
         return found;
     }
