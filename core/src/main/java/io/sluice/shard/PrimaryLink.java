@@ -15,6 +15,9 @@ public interface PrimaryLink {
      */
     Admission admit(long bytes, boolean mayWait);
 
+    /** Throws a 429 while the last checkpoint lacks a write whose refresh is overdue by more than {@link Freshness#LIMIT_MILLIS}. */
+    default void requirePublishing() {}
+
     /**
      * Completes once the record and all before it are in the remote log. Call it in the order of applying.
      *

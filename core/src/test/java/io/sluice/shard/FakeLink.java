@@ -18,6 +18,7 @@ public final class FakeLink implements PrimaryLink {
     public volatile long admittedAtLastAppend;
     public volatile long roomBytes = Long.MAX_VALUE;
     public volatile boolean full;
+    public volatile boolean cannotPublish;
     public volatile CompletableFuture<Void> room = CompletableFuture.completedFuture(null);
     public volatile Function<List<IndexFile>, CompletableFuture<Void>> onMerge = _ -> CompletableFuture.allOf();
 
@@ -38,6 +39,11 @@ public final class FakeLink implements PrimaryLink {
         if (full || admittedBytes.get() + bytes > roomBytes) throw SluiceException.rejected("the log is full");
         admittedBytes.addAndGet(bytes);
         return new Admission.Granted(() -> admittedBytes.addAndGet(-bytes));
+    }
+
+    @Override
+    public void requirePublishing() {
+        if (cannotPublish) throw SluiceException.rejected("it cannot publish");
     }
 
     @Override

@@ -16,9 +16,14 @@ record PrimaryTermLink(Fibers fibers, Writer writer, PrimaryTerm primaryTerm) im
     public Admission admit(long bytes, boolean mayWait) {
         String unsafe = writer.storeHealth().unsafe();
         if (unsafe != null) throw SluiceException.rejected(unsafe);
+        requirePublishing();
+        return writer.log().admit(bytes, primaryTerm.isBusy(), mayWait);
+    }
+
+    @Override
+    public void requirePublishing() {
         String stalled = primaryTerm.publishingRefusal();
         if (stalled != null) throw WriterLog.backOff(stalled);
-        return writer.log().admit(bytes, primaryTerm.isBusy(), mayWait);
     }
 
     @Override

@@ -38,6 +38,11 @@ record PrimaryRequests(
 
     CompletableFuture<ShardReply> read(List<Operation> operations, MemoryClaim memory) throws IOException {
         if (!primary.isActive()) return CompletableFuture.completedFuture(new ShardReply.NotHere());
+        try {
+            if (operations.stream().anyMatch(Reads::needsCheckpoint)) link.requirePublishing();
+        } catch (SluiceException stalled) {
+            return primary.refuseUnlessDeposed(stalled);
+        }
         List<Outcome> outcomes;
         try (ShardView published = storage.acquire()) {
             outcomes = Reads.get(operations, documents, primary.markers(), published, memory);
@@ -71,6 +76,7 @@ record PrimaryRequests(
     private CompletableFuture<ShardReply> choose(
             int shard, PublishedMatches matches, Schema schema, long begunMillis, MemoryClaim memory)
             throws IOException {
+        link.requirePublishing();
         ShardView published = storage.acquire();
         if (published == null) return CompletableFuture.completedFuture(new ShardReply.NotHere());
         boolean evenIfNewer = matches.whole() instanceof PublishedMatches.OfQuery query && !query.forDeletion();

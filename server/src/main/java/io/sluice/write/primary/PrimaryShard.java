@@ -395,7 +395,7 @@ final class PrimaryShard implements Primary {
     }
 
     /** A primary that wakes from a pause looks stalled too. If it has a successor, the write should go there instead. */
-    private CompletableFuture<ShardReply> refuseUnlessDeposed(SluiceException stalled) {
+    CompletableFuture<ShardReply> refuseUnlessDeposed(SluiceException stalled) {
         return host.scheduler()
                 .completeOnTimeout(link.confirm().thenApply(_ -> true), true, SEAL_CHECK_MILLIS)
                 .handle((_, deposed) ->

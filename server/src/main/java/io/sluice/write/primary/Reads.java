@@ -45,8 +45,7 @@ final class Reads {
             }
             Document found;
             if (ReplacedOriginal.isAskedBy(operation)) found = findReplaced(operation, markers);
-            else if (operation.action() instanceof Operation.Get get && get.realtime())
-                found = documents.find(operation.id(), true);
+            else if (!needsCheckpoint(operation)) found = documents.find(operation.id(), true);
             else if (published != null) found = findPublished(published, operation.id());
             else return null;
             long size = found == null ? 0 : found.sourceBytes();
@@ -56,6 +55,10 @@ final class Reads {
             if (bytes > Batch.MAX_DOCUMENT_BYTES) refusal = Batch.tooManyBytes();
         }
         return outcomes;
+    }
+
+    static boolean needsCheckpoint(Operation operation) {
+        return !(operation.action() instanceof Operation.Get get && get.realtime());
     }
 
     private static @Nullable Document findReplaced(Operation get, DeleteMarkers markers) throws IOException {
