@@ -18,6 +18,9 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Requests of an idle cluster](idle-requests.md): what cleanup costs at rest.
 - [Protocol code runs on fibers](fibers.md): blocking code that a simulator can schedule.
 - [A second region](second-region.md): following a bucket, and changing the lead by plan or by force. Modelled, and not yet built.
+- [The age of a write that was never published](unseen-writes.md): counting staleness from the acknowledgment, and what refusing costs.
+- [Tagged fields for control records](tagged-fields.md): encodings that can grow, and the end of feature level 1.
+- [No decision rests on a listing](listings.md): every use of one, and the jobs' entries in the catalog.
 
 ## The blob store
 
@@ -45,6 +48,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [The layout of a segment in format 4](segment-layout.md): one hidden order, checking bytes once, and why a primary ships nothing more.
 - [Sorting segments by routing key](index-sort.md): keeping a seller's listings together.
 - [A shard's local files](local-files.md): who deletes a file, and when it is trusted.
+- [Refusing writes that a shard could not publish](room-for-writes.md): how much disk to keep and whose, shrinking a full shard, and Lucene's limit.
 
 ## Merges
 
@@ -90,6 +94,13 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Lists and not a graph, for vectors](vector-structure.md): three precisions, and a search that finds its own depth.
 - [Storing a vector once](vector-sources.md): a source that comes back byte for byte from its floats.
 - [Hybrid ranking](hybrid-ranking.md): several queries on one checkpoint, fused where all shards meet.
+- [One planner, and a switch down to plain Lucene](search-planner.md): named strategies.
+- [One feed of each segment's changes](change-feed.md): what every cache is corrected from.
+- [What each cache gains](what-each-cache-gains.md): each timed by turning it off, and three deleted.
+- [`exists` of a value that makes no Lucene field](exists-without-a-field.md): right answers from the segments of earlier releases too.
+- [One order for all pages of a rescored search](rescore-pages.md).
+- [Phrases under tangled synonyms](untangled-synonyms.md).
+- [A search that ended after its node had stopped kept a view open](bugs/search-outlasts-its-node.md)
 
 ## The API and commands
 
@@ -107,6 +118,9 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Patterns that cannot stall a shard](patterns-that-cannot-stall.md): metering regular expressions.
 - [Caveats that stood in for right answers](right-answers.md): replacing each with an answer or a refusal.
 - [Loading in parallel with the result of loading in order](loading-in-order.md): `sluice load`, and migrating under a live feed.
+- [Options: obeyed, refused, or a hint](obeyed-or-refused.md): every accepted option, and the reason for each hint.
+- [One set of states for all jobs, and a real place in the catalog](job-states.md).
+- [Three issues that no node can fix](late-requests-and-conflicts.md): a proxy, a frozen machine and a 409.
 
 ## The cluster
 
@@ -130,6 +144,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [A million listings a shard](large-shards-on-machines.md): twelve machines with memory for half the index, and the faults that only they showed.
 - [The misses of many machines, tried on one](load-on-one-machine.md): what showed, and what did not.
 - [Real machines, with no coordinator](machines-without-a-coordinator.md): what only separate machines can show.
+- [Cloned machines](cloned-machines.md): telling a clone of a node's memory from a restart.
 
 ## Checking and measuring
 
@@ -189,6 +204,10 @@ Each patch has the code of a design that was tried and not kept. Its entry says 
 - [shorter-wait-in-office.patch](patches/shorter-wait-in-office.patch), from [What a sale day still misses](sale-day.md)
 - [switch-publishes-early.patch](patches/switch-publishes-early.patch), from [Rebuilding a live index](rebuilding.md)
 - [vector-graph.patch](patches/vector-graph.patch), from [Lists and not a graph, for vectors](vector-structure.md)
+- [acknowledge-after-publishing.patch](patches/acknowledge-after-publishing.patch), from [The age of a write that was never published](unseen-writes.md)
+- [cache-gains-rig.patch](patches/cache-gains-rig.patch), from [What each cache gains](what-each-cache-gains.md)
+- [without-listings-cache.patch](patches/without-listings-cache.patch), from [What each cache gains](what-each-cache-gains.md)
+- [generated-head.patch](patches/generated-head.patch), from [Tagged fields for control records](tagged-fields.md)
 
 ## Bugs
 
@@ -241,9 +260,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Writes landed after a close, block or alias swap was acknowledged](bugs/writes-after-a-close.md)
 - [A stopping node did not say what had become of a write](bugs/stopping-node-hides-a-writes-fate.md)
 - [A first write spent all its time waiting for a replica](bugs/first-write-waits-for-a-replica.md)
+- [Batches logged more than they had reserved](bugs/logged-more-than-reserved.md)
+- [Jobs and gets read a checkpoint that searches refused](bugs/primary-reads-overdue-checkpoint.md)
 
 ### Jobs by query
 
+- [A job on a pattern failed once an index that it had left was deleted](bugs/job-fails-after-old-index-deleted.md)
+- [A job obeyed one of two values of an option, and dropped the other](bugs/job-option-given-twice.md)
+- [A job's refresh returned before the other nodes knew its names](bugs/job-refresh-misses-names.md)
 - [A job on a pattern that began before a rebuild left its matches in the target](bugs/early-pattern-job-leaves-target-behind.md)
 - [A write to the old index just after a switch makes a job skip a match](bugs/write-to-old-index-derails-job.md)
 - [A split with a new alias stopped a job on a pattern](bugs/new-alias-stopped-pattern-job.md)
@@ -334,6 +358,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [The backup of another slot passed for a lost one](bugs/wrong-slot-put-back.md)
 - [A deposed primary acknowledged a write in the place of a lost seal](bugs/lost-seal.md)
 - [A witness of many writers forgot a dead one before its takeover](bugs/witness-forgets-writer.md)
+- [A lost last slot went unnoticed if its witnesses were restarting](bugs/restarting-witness-not-heard.md)
 
 ### The blob store and its cap
 
@@ -462,6 +487,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Deleting a rebuild's source left half an index to answer searches](bugs/deleted-source-leaves-half-index.md)
 - [A split whose target needed over 10 s tried for ever](bugs/slow-split-tries-for-ever.md)
 - [`_seq_no` had gaps in a rebuild's source after the switch](bugs/seq-no-gaps-after-a-switch.md)
+- [A rebuild's markers shared their names with users' ids](bugs/markers-among-ids.md)
 
 ### The catalog and aliases
 
@@ -561,6 +587,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Two failing keys of the roll stopped every search, or a restarted node](bugs/two-roll-keys-stop-searches.md)
 - [A change of the roll could be missed if one key was lost while another failed](bugs/roll-under-two-faults.md)
 - [A node on a clone of a machine's memory served beside its original](bugs/memory-clone-passes-for-a-restart.md)
+- [A lost key of the roll passed for one that had never existed](bugs/lost-roll-key-passes-for-new.md)
 
 ### Orders, drains and moves
 
@@ -674,6 +701,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [`truncate` cut regular expressions short](bugs/truncate-cuts-regexp.md)
 - [A filter far from a vector query lost most neighbours](bugs/far-filter-loses-neighbours.md)
 - [A fuzzy text was refused for clauses that only repeat](bugs/repeated-fuzzy-words-refused.md)
+- [A search of all fields left out completions](bugs/all-fields-skip-completions.md)
+- [A normalizer took each piece of a pattern for a whole value](bugs/patterns-normalized-in-pieces.md)
 
 ### Searching
 
@@ -731,6 +760,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A filter aggregation on `now` kept its first answer](bugs/filter-aggregation-froze-now.md)
 - [`terms` and `cardinality` merged -0.0 with 0.0](bugs/negative-zero.md)
 - [A kept count's correction lowered `sum_other_doc_count`](bugs/unwanted-term-corrected.md)
+- [A `composite` over two types of one field never ended, or showed counts as `true`](bugs/composite-keys-of-two-types.md)
 
 ### Scrolls, points in time and paging
 
@@ -866,6 +896,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [`verify` called a sound bucket damaged when the store refused its keys](bugs/verify-calls-refusal-damage.md)
 - [`verify` passed a damaged definition or list of borrowed objects](bugs/verify-misses-needed-objects.md)
 - [`load` stored a bulk file as documents, and part numbers as dates, and exited with 0](bugs/load-misreads-files.md)
+- [An export from OpenSearch lost data and exited with 0](bugs/export-loses-unstored-fields.md)
+- [A load that was run again skipped an id's later line](bugs/resumed-load-skips-a-tie.md)
 
 ### Upgrades
 

@@ -1,6 +1,6 @@
 /*
  * Which packs and segment objects may be deleted, by a running writer, a deposed one and the janitor (P5).
- * It follows Retention, Checkpoints.garbage, WriterCleanup, Succession and Janitor.
+ * It follows Retention, Checkpoints.garbage, WriterCleanup, TermExpiry and Janitor.
  *
  * One shard passes through three writers, one term each, by seal or by release. It has one file, and a manifest in
  * each pack. One listed copy loads checkpoints at its own pace. There is no grace period, so the reports alone must

@@ -1,6 +1,6 @@
 /*
  * When a copy may serve: proofs, the head's list of copies, and waiting for a refresh (P2, P3, Refresh).
- * It follows HeadReader, Proofs, Copy.awaitVisible, Roster, Farewells and Visibility.
+ * It follows HeadReader, Proofs, Copy.awaitVisible, TrackedCopies, PlannedStops and Visibility.
  *
  * One copy follows a writer and then its successor, and either may list or drop it at any time. Time moves in ticks
  * between any two steps. An age counts ticks, and stops at EXPIRED. Each BREAK_ flag removes one rule.

@@ -1,6 +1,6 @@
 /*
  * A shard's history has every acknowledged record, through takeovers and a retention that is switched off and on, and
- * no cleanup takes a log slot or a chapter that it needs. It follows HistoryKeeper, Chronicle, Publisher and Janitor.
+ * no cleanup takes a log slot or a chapter that it needs. It follows HistoryKeeper, HistoryManifest, Publisher and Janitor.
  *
  * Each term has a writer of its own and acknowledges at most one record, so one bit stands for a term's record, for
  * its slot and for its chapter. A deposed term goes on for as long as it likes. Each BREAK_ flag removes one rule.

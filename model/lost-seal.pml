@@ -1,6 +1,6 @@
 /*
  * A store that loses a log's seal, and how the writer still learns that it is deposed before it acknowledges (P1, P4).
- * It follows Receipts, Witnesses, WriterLog.acknowledge and Takeover.depose.
+ * It follows WitnessReceipts, Witnesses, WriterLog.acknowledge and Takeover.depose.
  *
  * The writer awaits the receipts of the one witness, or has never told it of the log, or has a head that doubts it: see
  * receipts.pml. The witness may restart and forget all. The takeover may reach it or not, and may wait until the writer's

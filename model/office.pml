@@ -1,5 +1,5 @@
 /*
- * Only one controller vouches at a time, however wrongly nodes are elected. It follows Mandate and RollUpdater. A node that is
+ * Only one controller vouches at a time, however wrongly nodes are elected. It follows ControllerLease and RollUpdater. A node that is
  * vouched for trusts its list of indices and its name without reading the bucket, so this is what those promises rest on.
  *
  * Node 0 is the first controller. Node 1 may follow it and write once, and node 2 may follow either.

@@ -1,6 +1,6 @@
 /*
  * Which witnesses a takeover must wait for, to learn of every slot that was acknowledged (P1).
- * It follows Receipts, Publisher and Witnesses.ask. witnesses.pml has what the takeover does with the count.
+ * It follows WitnessReceipts, Publisher and Witnesses.ask. witnesses.pml has what the takeover does with the count.
  *
  * A set of witnesses has a bit for each. Any note or receipt may be late or lost. Each BREAK_ flag removes one rule.
  */

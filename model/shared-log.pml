@@ -1,6 +1,6 @@
 /*
  * Two shards on one writer, which share its log and the one log start in its head (P1).
- * It follows WriterLog's marks, Tenure.publishChanges, UnpublishedRecords and Publisher.publishRound.
+ * It follows WriterLog's marks, PrimaryTerm.publishChanges, UnpublishedRecords and Publisher.publishRound.
  *
  * Writes arrive on other threads, between any two steps of a capture. Shard 1 joins while the writer runs, and
  * either shard may be released while the other stays. Each shard has a successor of its own. A set of operations is a

@@ -36,7 +36,7 @@ byte written, acked, latestOps, latestTerm = 1;
 #define has_entry(w, t) (head[w].term == (t))
 #endif
 
-/* Succession.isOver, with a shard that settles at its first checkpoint. cleanup.pml has the wait for the copies. */
+/* TermExpiry.isOver, with a shard that settles at its first checkpoint. cleanup.pml has the wait for the copies. */
 #ifdef BREAK_OVER_BEFORE_SUCCESSOR_PUBLISHES
 #define is_over(t) (owner.term > (t))
 #else
