@@ -45,6 +45,7 @@ final class ElectedCluster implements Placed {
     private final Map<String, Map<ShardId, Set<String>>> disks = new HashMap<>();
     private final Map<String, Long> folders = new HashMap<>();
     private final Map<String, List<Long>> runs = new HashMap<>();
+    private final Map<String, SizedNode> lastRuns = new HashMap<>();
     private Consumer<ShardId> onServe = _ -> {};
     private Layout newest = Layout.NONE;
 
@@ -91,6 +92,8 @@ final class ElectedCluster implements Placed {
         node.member.onChange(layout -> {
             if (LayoutVersion.of(layout).isAfter(LayoutVersion.of(newest))) newest = layout;
         });
+        SizedNode before = lastRuns.put(address, node.sized);
+        if (before != null) node.sized.logLengths = before.logLengths;
         running.put(address, node);
         node.start(sellers::isWriting);
         return node;

@@ -41,6 +41,9 @@ final class SizedNode implements ShardHost {
     final Map<ShardId, SizedStorage> storages = new HashMap<>();
     final Map<ShardId, SizedPrimary> primaries = new HashMap<>();
 
+    /** What it has noted on its disk as a witness. */
+    byte[] logLengths = new byte[0];
+
     private final Map<ShardId, Set<String>> disk;
     private final Consumer<ShardId> onServe;
     private final Hollow hollow = new Hollow();
@@ -110,6 +113,16 @@ final class SizedNode implements ShardHost {
                 replication.primaries(),
                 NodeLoad.IDLE,
                 List.of());
+    }
+
+    @Override
+    public void saveLogLengths(byte[] notes) {
+        logLengths = notes;
+    }
+
+    @Override
+    public byte[] loadLogLengths() {
+        return logLengths;
     }
 
     @Override
