@@ -32,7 +32,7 @@ final class ArchitectureTest {
             entry("script", ""),
             entry("security", ""),
             entry("metrics", "blob catalog cluster format replication"),
-            entry("shard", ""),
+            entry("shard", "runtime"),
             entry("transport", "security"),
             entry("blob", "runtime security"),
             entry("format", "blob shard"),

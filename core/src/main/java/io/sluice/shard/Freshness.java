@@ -1,5 +1,6 @@
 package io.sluice.shard;
 
+import io.sluice.runtime.SafetyTimes;
 import java.time.Duration;
 
 /**
@@ -9,7 +10,7 @@ import java.time.Duration;
 @FunctionalInterface
 public interface Freshness {
     /** A copy refuses searches once that instant is older than this. */
-    long LIMIT_MILLIS = 10_000;
+    long LIMIT_MILLIS = SafetyTimes.PROOF_LEASE;
 
     /** The age of a copy that may lack a write, and cannot tell since when. A search can ask for a longer one. */
     long UNKNOWN_AGE_MILLIS = Duration.ofDays(10_000).toMillis();
