@@ -6,40 +6,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.launch.ClusterProcess;
 import io.sluice.launch.TestCluster;
-import io.sluice.launch.Tools;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 
 /** One node, on a file system that really fills up. */
-final class FullDiskIT {
+final class FullDiskIT extends OnSmallDisk {
     private static final String ALONE =
             "{\"settings\": {\"number_of_shards\": 1, \"number_of_replicas\": 0}, \"mappings\": {\"dynamic\": false}}";
-
-    @AutoClose
-    private static SmallDisk disk;
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster("--nodes=1")
             .adjusting(member -> member.role() == ClusterProcess.Role.NODE ? disk.host(member) : member);
 
     private final Random random = new Random(1);
-
-    @BeforeAll
-    static void mount(@TempDir Path folder) throws IOException {
-        try {
-            disk = new SmallDisk(folder.resolve("disk"));
-        } catch (IllegalStateException noNamespaces) {
-            Tools.missing(noNamespaces.getMessage());
-        }
-    }
 
     @Test
     void aFullDiskRefusesWritesAndDeletingMakesRoom() throws IOException {

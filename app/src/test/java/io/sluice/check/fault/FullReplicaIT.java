@@ -4,32 +4,16 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.launch.TestCluster;
-import io.sluice.launch.Tools;
 import java.io.IOException;
-import java.nio.file.Path;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Two nodes with a copy each. Only the second has a small disk, whose floor is 21 MB. */
-final class FullReplicaIT {
-    @AutoClose
-    private static SmallDisk disk;
+final class FullReplicaIT extends OnSmallDisk {
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster("--nodes=2")
             .adjusting(member -> member.name().equals("node-2") ? disk.host(member) : member);
-
-    @BeforeAll
-    static void mount(@TempDir Path folder) throws IOException {
-        try {
-            disk = new SmallDisk(folder.resolve("disk"));
-        } catch (IllegalStateException noNamespaces) {
-            Tools.missing(noNamespaces.getMessage());
-        }
-    }
 
     @Test
     void aDiskThatIsBeyondSavingIsLeftBehindAndOneThatIsFullStopsWrites() throws IOException {
