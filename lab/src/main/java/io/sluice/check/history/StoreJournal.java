@@ -31,7 +31,9 @@ import org.jspecify.annotations.Nullable;
 /** Turns the store's journal into events, decoding objects as docs/internals/stored-formats.md and write-formats.md say. */
 public final class StoreJournal {
     private static final int ENVELOPE_BYTES = 4;
-    private static final int FORMAT = 5;
+    private static final int FORMAT = 6;
+    private static final int KIND_DELETED = 0;
+    private static final int KIND_MARKER = 5;
     private static final int LARGEST_MANIFEST_BYTES = 1 << 20;
 
     private record Pointer(CheckpointId checkpoint, Event.Place manifest) {}
@@ -160,15 +162,19 @@ public final class StoreJournal {
             entries.add(new Entry(shard, pointer.checkpoint(), pointer.manifest(), released, in.strings()));
             var _ = in.strings(); // leaving
             var _ = in.list(StoreJournal::keysOfFiles); // merges to fetch ahead
+            skipTaggedFields(in);
             if (seen.add(pointer)) addManifest(pointer.manifest());
         }
         List<Event.Forfeit> forfeits = new ArrayList<>();
         for (int left = in.count(); left > 0; left--) {
             forfeits.add(new Event.Forfeit(shard(in), in.number()));
-            if (!in.flag()) continue;
-            var _ = in.string(); // the log's writer
-            var _ = in.number(); // its first slot
-            var _ = in.number(); // its end
+            if (in.flag()) {
+                var _ = in.string(); // the log's writer
+                var _ = in.number(); // its first slot
+                var _ = in.number(); // its end
+                skipTaggedFields(in);
+            }
+            skipTaggedFields(in);
         }
         events.accept(new Event.Head(time, key, writer, counter, sealed, entries, forfeits));
     }
@@ -221,8 +227,18 @@ public final class StoreJournal {
         long seqNo = in.number();
         var _ = in.number(); // term
         var _ = in.optionalString(); // routing
-        var _ = in.optional(Decoder::bytes); // source
+        long kind = in.number();
+        if (kind == KIND_MARKER) {
+            var _ = in.number(); // its scope
+            var _ = in.optional(_ -> List.of(in.number(), in.number(), in.number())); // where it was carried from
+        } else if (kind != KIND_DELETED) {
+            var _ = in.bytes(); // source or edits
+        }
         return seqNo;
+    }
+
+    private static void skipTaggedFields(Decoder in) {
+        var _ = in.bytes();
     }
 
     private static List<String> keysOfFiles(Decoder in) {
@@ -245,7 +261,9 @@ public final class StoreJournal {
         CheckpointId checkpoint = new CheckpointId(in.number(), in.number());
         String key = in.string();
         long end = in.number() + in.number();
+        skipTaggedFields(in); // of the slice
         int manifestLength = in.count();
+        skipTaggedFields(in);
         return new Pointer(checkpoint, new Event.Place(key, end - manifestLength, manifestLength));
     }
 
