@@ -5,11 +5,7 @@ CONTROL=1 adds them only to the query, in its last filter.
 
 from harness import CONTROL, QUICK, Cluster, verdict
 
-RULES = [
-    "ny, big apple, new york, new york city",
-    "tv, television set",
-    "big city, metro area",
-]
+RULES = ["ny, big apple, new york, new york city", "tv, television set"]
 
 
 def phrase(text):
@@ -20,10 +16,10 @@ def phrase(text):
 CASES = {
     "only shingles": (["pairs"], ["same", "pairs"], "ny tv", phrase("new york tv")),
     "match": (
-        ["same", "unique"],
-        ["same", "unique"],
-        "big apple metro area",
-        {"match": {"title": {"query": "big city", "operator": "and"}}},
+        ["same", "flatten_graph"],
+        ["brands"],
+        "new york tv",
+        {"match": {"title": "ytv"}},
     ),
 }
 
@@ -33,6 +29,7 @@ with Cluster("--nodes", 1, *QUICK) as c:
         analysis = {
             "filter": {
                 "same": {"type": "synonym_graph", "synonyms": RULES},
+                "brands": {"type": "synonym_graph", "synonyms": ["ytv, york tv"]},
                 "pairs": {"type": "shingle", "output_unigrams": False},
             },
             "analyzer": {
@@ -42,7 +39,7 @@ with Cluster("--nodes", 1, *QUICK) as c:
                 },
                 "default_search": {
                     "tokenizer": "standard",
-                    "filter": ["same"] if CONTROL else searching,
+                    "filter": searching[:1] if CONTROL else searching,
                 },
             },
         }
