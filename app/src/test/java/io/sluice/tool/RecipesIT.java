@@ -49,9 +49,14 @@ final class RecipesIT {
     private static void findASlowSearch(Recipe recipe) throws IOException {
         assertThat(recipe.step().output()).contains("\"costliest\"", "\"query_total\"");
         assertThat(recipe.step().lastLine().path("acknowledged").asBoolean()).isTrue();
-        assertThat(recipe.step().lastLine().at("/profile/shards/0").fieldNames())
+        JsonNode profiled = recipe.step().lastLine();
+        assertThat(profiled.at("/profile/shards/0").fieldNames())
                 .toIterable()
-                .contains("queue_time_in_nanos", "cpu_time_in_nanos");
+                .contains("queue_time_in_nanos", "cpu_time_in_nanos", "techniques");
+        assertThat(recipe.step().lastLine().at("/hits/hits").findValuesAsText("_id"))
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(profiled.at("/hits/hits").findValuesAsText("_id"));
+        assertThat(recipe.step().lastLine().path("acknowledged").asBoolean()).isTrue();
         assertThat(recipe.step().lastLine().has("nodes")).isTrue();
         assertThat(recipe.blocks()).isExhausted();
     }
