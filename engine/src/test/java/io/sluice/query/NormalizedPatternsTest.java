@@ -26,6 +26,7 @@ class NormalizedPatternsTest {
              'dashless':{'type':'pattern_replace','pattern':'-','replacement':''},
              'zeros':{'type':'pattern_replace','pattern':'^0+','replacement':''},
              'once':{'type':'pattern_replace','pattern':'aa','replacement':'a'},
+             'spaced':{'type':'pattern_replace','pattern':'[.+]','replacement':' '},
              'six':{'type':'truncate','length':6}}""";
 
     private static final List<String> CHARACTERS =
@@ -149,6 +150,9 @@ class NormalizedPatternsTest {
             alphanumeric;       regexp;   (ab|cd).+\\d;  a-b-x-1,cdx2,ab1,abcd;            a-b-x-1,cdx2
             asciifolding;       regexp;   straß+e;       straße,strassse,straßße;          straße,straßße
             lowercase;          regexp;   "A.B"\\D;      a.bc,axbc,a.b1;                   a.bc
+            spaced trim;        prefix;   Acme Inc.;     Acme Inc.,Acme Inc. US,Acme Inca; Acme Inc.,Acme Inc. US
+            spaced trim;        wildcard; *.NET*;        .NET,ASP.NET 8,INTERNET;          .NET,ASP.NET 8
+            spaced trim;        wildcard; * C++*;        C++,in C++,in C++ 20,in CSS;      in C++,in C++ 20
             once;               query_string; k:aaaa?;   aaaab,ab;                         aaaab
             """)
     void filtersThatLookAtNeighboursSeeTheWholePattern(

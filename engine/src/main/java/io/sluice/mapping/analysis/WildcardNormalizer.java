@@ -2,9 +2,11 @@ package io.sluice.mapping.analysis;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.lucene.analysis.Analyzer;
 
@@ -30,13 +32,20 @@ public final class WildcardNormalizer {
         while (start < end && whole[start] == ANY_TEXT) start++;
         while (end > start && whole[end - 1] == ANY_TEXT) end--;
         Map<String, String> byText = new LinkedHashMap<>();
+        Set<String> spaceless = new HashSet<>();
         try (var text = new PatternText(analyzer, field)) {
             for (int from : IntStream.of(0, start).distinct().toArray()) {
                 for (int to : IntStream.of(whole.length, end).distinct().toArray()) {
                     int[] written = Arrays.copyOfRange(whole, from, to);
                     int[] normalized = normalize(written, text);
                     if (Trait.TRUNCATES.isOf(analyzer)) normalized = cut(normalized, written, text, analyzer, field);
-                    byText.putIfAbsent(withoutStarsAndSpaces(normalized), format(normalized));
+                    boolean isBesideSpace = written.length > 0
+                            && ((from > 0 && Character.isWhitespace(written[0]))
+                                    || (to < whole.length && Character.isWhitespace(written[written.length - 1])));
+                    boolean differsBeyondSpaces = spaceless.add(withoutStarsAndSpaces(normalized));
+                    // A space that a filter made of punctuation is not required, or "Inc.*" would miss "Inc.".
+                    if (differsBeyondSpaces || !isBesideSpace)
+                        byText.putIfAbsent(withoutStars(normalized), format(normalized));
                 }
             }
         }
@@ -68,9 +77,13 @@ public final class WildcardNormalizer {
         return (head.length < written.length ? IntStream.concat(start, IntStream.of(ANY_TEXT)) : start).toArray();
     }
 
+    private static String withoutStars(int[] pattern) {
+        return format(Arrays.stream(pattern).filter(part -> part != ANY_TEXT).toArray());
+    }
+
     private static String withoutStarsAndSpaces(int[] pattern) {
-        return format(Arrays.stream(pattern)
-                .filter(part -> part != ANY_TEXT && !Character.isWhitespace(part))
+        return withoutStars(Arrays.stream(pattern)
+                .filter(part -> !Character.isWhitespace(part))
                 .toArray());
     }
 
