@@ -168,6 +168,15 @@ public record IndexExpression(
         return targets(catalog).stream().map(IndexTarget::index).toList();
     }
 
+    /** One that names just the open indices among these. A closed one is refused, unless what is unavailable is ignored. */
+    public IndexExpression narrowedToOpen(Catalog catalog) {
+        List<String> names = openTargets(catalog).stream()
+                .map(target -> target.index().name())
+                .toList();
+        // An empty list stands for a wildcard, which must then match nothing.
+        return new IndexExpression(names, true, true, false, false);
+    }
+
     /** As {@link #indices}, for changes that an alias must not be able to pass on to its indices, such as deletion. */
     public List<IndexMetadata> concreteIndices(Catalog catalog) {
         return targets(catalog, false).stream().map(IndexTarget::index).toList();

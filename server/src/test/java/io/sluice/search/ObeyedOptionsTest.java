@@ -59,6 +59,24 @@ final class ObeyedOptionsTest {
         SearchRig.assertFails(rig.node("client").request("search", "", body.formatted(above)), 400, "index." + setting);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            indices;            ['items']; ['other']
+            expand_wildcards;   ['open'];  ['none']
+            ignore_unavailable; false;     true
+            allow_no_indices;   true;      false
+            """)
+    void theBodyOfAPointInTimeMayOnlyRepeatWhichIndicesItsUrlChooses(String option, String same, String other) {
+        String url = "index=items&keep_alive=1m";
+        String body = "{'keep_alive':'1m','ignore_throttled':true,'" + option + "':%s}";
+        RigNode client = rig.node("client");
+        String id = client.request("create_pit", url, body.formatted(same))
+                .required("pit_id")
+                .asText();
+        client.request("delete_pit", "", "{'pit_id':['" + id + "']}");
+        SearchRig.assertFails(client.request("create_pit", url, body.formatted(other)), 400, "in the URL");
+    }
+
     @Test
     void theLimitsOnAnalysisAndOnNewNamesAreObeyed() {
         assertThat(AnalyzeRequest.answer(rig.schema, json("{'text':'a b'}")).get("tokens"))

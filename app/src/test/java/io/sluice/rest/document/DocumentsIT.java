@@ -212,6 +212,27 @@ class DocumentsIT {
         assertThat(deletedAfterAnExpunge("{'merge.policy':'tiered'}")).isZero();
     }
 
+    @Test
+    void statisticsRefuseAClosedIndexIfToldTo() {
+        create("shut", "{}");
+        assertThat(CLUSTER.get("/shut/_stats?forbid_closed_indices=true")
+                        .ok()
+                        .path("indices")
+                        .fieldNames())
+                .toIterable()
+                .containsExactly("shut");
+        call("POST", "/shut/_close", "").ok();
+        assertThat(CLUSTER.get("/shut/_stats?forbid_closed_indices=true").body())
+                .contains("index_closed_exception");
+        assertThat(CLUSTER.get("/shut/_stats?forbid_closed_indices=true&ignore_unavailable=true")
+                        .ok()
+                        .required("indices"))
+                .isEmpty();
+        assertThat(CLUSTER.get("/shut/_stats?forbid_closed_indices=false").ok().required("indices"))
+                .hasSize(1);
+        call("DELETE", "/shut", "").ok();
+    }
+
     private static int deletedAfterAnExpunge(String settings) {
         call("PUT", "/erased/_settings", settings).ok();
         call("POST", "/erased/_forcemerge?only_expunge_deletes=true", "").ok();

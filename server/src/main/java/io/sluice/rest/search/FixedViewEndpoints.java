@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
+import io.sluice.indices.IndexExpression;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.rest.IndexParams;
@@ -143,12 +144,30 @@ final class FixedViewEndpoints {
                 });
     }
 
+    /** The high-level Java client repeats its URL in a body, which OpenSearch does not read. It rounds {@code keep_alive} there. */
+    private static void requireBodyRepeatsUrl(RestRequest request) {
+        JsonOptions body = Options.of("point_in_time", request.json());
+        List.of("keep_alive", "allow_partial_pit_creation", "ignore_throttled").forEach(body::get);
+        IndexExpression inUrl = IndexParams.of(request);
+        List<String> names = body.words("indices");
+        List<String> states = body.words("expand_wildcards");
+        var inBody = new IndexExpression(
+                names.isEmpty()
+                        ? inUrl.parts()
+                        : List.of(String.join(",", names).split(",", -1)),
+                body.flag("ignore_unavailable", inUrl.ignoreUnavailable()),
+                body.flag("allow_no_indices", inUrl.allowNoIndices()),
+                IndexParams.expands(states, "open", inUrl.expandOpen()),
+                IndexParams.expands(states, "closed", inUrl.expandClosed()));
+        body.finish();
+        if (!inBody.equals(inUrl))
+            throw SluiceException.illegalArgument(
+                    "the body of a point in time chooses other indices than its URL. Give [indices], [expand_wildcards],"
+                            + " [ignore_unavailable] and [allow_no_indices] in the URL");
+    }
+
     private CompletableFuture<RestResponse> openPointInTime(RestRequest request) {
-        // The high-level Java client repeats its URL in a body, which OpenSearch does not read.
-        JsonOptions repeated = Options.of("point_in_time", request.json());
-        List.of("keep_alive", "allow_partial_pit_creation", "indices").forEach(repeated::get);
-        IndexParams.NAMES.forEach(repeated::get);
-        repeated.finish();
+        requireBodyRepeatsUrl(request);
         return open(Kind.POINT_IN_TIME, new SearchParameters(request), NOTHING, "keep_alive", (first, json) -> {
             ObjectNode answer = Json.object().put("pit_id", FixedViews.idOf(first));
             answer.setAll(((ObjectNode) Json.parse(json)).retain("_shards", "staleness_millis", "token"));

@@ -79,6 +79,12 @@ public final class StatsEndpoint {
                 .toList();
         String level = request.choice("level", List.of("indices", "cluster", "shards"));
         IndexExpression expression = IndexParams.of(request);
+        return request.flag("forbid_closed_indices", false)
+                ? resolver.lookUp(expression::narrowedToOpen).thenCompose(open -> statsOf(open, sections, level))
+                : statsOf(expression, sections, level);
+    }
+
+    private CompletableFuture<RestResponse> statsOf(IndexExpression expression, List<String> sections, String level) {
         return resolver.lookUp(expression::indices)
                 .thenCompose(indices -> watch.now(expression)
                         .thenCompose(health -> gather(indices, health.nodes().keySet(), sections)
