@@ -133,6 +133,9 @@ class OperationsIT {
                 assertThat(CLUSTER.callOn("store", "DELETE", "/sluice/" + key, "")
                                 .status())
                         .isEqualTo(204);
+            // The controller may still have the primaries that it took over, and with no roll its successor needs over
+            // 10 s.
+            clients.allowStaleRefusalsWithoutAPrimary();
             CLUSTER.kill(controller);
             eventually(() -> assertThat(controller()).isNotEqualTo(controller));
             CLUSTER.start(controller);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.launch.TestCluster;
 import io.sluice.launch.TestCluster.Response;
+import io.sluice.shard.Freshness;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -29,6 +30,8 @@ final class SteadyClients implements AutoCloseable {
     private final AtomicInteger acknowledged = new AtomicInteger();
     private final AtomicLong longestWriteMillis = new AtomicLong();
     private final ReentrantReadWriteLock entrance = new ReentrantReadWriteLock(true);
+    private final AtomicInteger staleRefusals = new AtomicInteger();
+    private volatile boolean allowsStaleRefusals;
     private String node;
     private volatile boolean stopped;
 
@@ -51,6 +54,14 @@ final class SteadyClients implements AutoCloseable {
         }
     }
 
+    /**
+     * From now on a search may be refused as stale, as it must be if a shard with unpublished writes has no primary for over 10 s. It
+     * must then be answered with {@code max_staleness}, and writes must turn out to have waited about that long.
+     */
+    void allowStaleRefusalsWithoutAPrimary() {
+        allowsStaleRefusals = true;
+    }
+
     void awaitProgress() {
         int target = acknowledged.get() + 10 * WRITERS;
         eventually(() -> assertThat(acknowledged.get())
@@ -70,6 +81,11 @@ final class SteadyClients implements AutoCloseable {
         stopped = true;
         for (Thread thread : threads) thread.join();
         assertThat(failures).isEmpty();
+        // The oldest write that a copy lacks may have been due a little before its writer died.
+        if (staleRefusals.get() > 0)
+            assertThat(longestWriteMillis.get())
+                    .as("the longest write, beside %s refused searches", staleRefusals)
+                    .isGreaterThan(Freshness.LIMIT_MILLIS - 2_000);
         cluster.callOn(node, "POST", "/" + index + "/_refresh", "").ok();
         String query = "{\"query\":{\"term\":{\"run\":\"" + run + "\"}}}";
         assertThat(cluster.callOn(node, "POST", "/" + index + "/_count", query)
@@ -105,8 +121,12 @@ final class SteadyClients implements AutoCloseable {
     }
 
     private void search() {
-        JsonNode shards =
-                cluster.callOn(node, "GET", "/" + index + "/_search", "").ok().path("_shards");
+        Response answer = cluster.callOn(node, "GET", "/" + index + "/_search", "");
+        if (allowsStaleRefusals && answer.status() == 503 && answer.body().contains("behind its primary")) {
+            staleRefusals.incrementAndGet();
+            answer = cluster.callOn(node, "GET", "/" + index + "/_search?max_staleness=40s", "");
+        }
+        JsonNode shards = answer.ok().path("_shards");
         assertThat(shards.path("successful")).isEqualTo(shards.path("total"));
     }
 }

@@ -13,6 +13,7 @@ import io.sluice.format.Keys;
 import io.sluice.launch.TestCluster;
 import io.sluice.snapshot.SnapshotContent;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -84,22 +85,22 @@ final class DamagedRecordsIT {
                 .ok();
         cluster.kill(NODE);
         for (String key : keys(Keys.DEFINITIONS)) {
-            Definition old = Definition.decode(store.get(key).join().bytes());
-            overwrite(
-                    key,
-                    Envelope.DEFINITION.wrap(out -> out.number(old.id().version())
-                            .fixedLong(old.id().tag())
-                            .optional(
-                                    old,
-                                    (_, _) -> out.string(old.settings().toString())
-                                            .string(old.mappings().toString().replace("long", "unheard_of")))));
+            // A name of the same length leaves the rest of the encoding as it is.
+            byte[] stored = store.get(key).join().bytes();
+            var _ = Definition.decode(stored);
+            byte[] body = new String(stored, 4, stored.length - 8, StandardCharsets.ISO_8859_1)
+                    .replace("long", "gong")
+                    .getBytes(StandardCharsets.ISO_8859_1);
+            byte[] changed = Envelope.DEFINITION.wrap(out -> out.raw(body, 0, body.length));
+            assertThat(Definition.decode(changed).mappingsText()).doesNotContain("long");
+            overwrite(key, changed);
         }
         cluster.start(NODE);
         assertThat(cluster.call("PUT", "/hit/_doc/2?timeout=1s", "{}").status()).isGreaterThanOrEqualTo(400);
         eventually(() -> {
             JsonNode health = cluster.get("/_cluster/health").ok();
             assertThat(health.path("status").asText()).isNotEqualTo("green");
-            assertThat(health.path("problems").toString()).contains("[hit]", "unheard_of");
+            assertThat(health.path("problems").toString()).contains("[hit]", "gong");
         });
         cluster.call("DELETE", "/hit", "").ok();
         cluster.awaitGreen();
