@@ -11,14 +11,16 @@ import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
 import io.sluice.format.Owner;
+import io.sluice.format.Pin;
+import io.sluice.format.PinnedObjects;
 import io.sluice.format.Pointer;
 import io.sluice.format.Stored;
 import io.sluice.history.HistoryEntry;
 import io.sluice.history.HistoryManifest;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,35 +64,35 @@ public final class DefinitionCleanup {
     }
 
     private List<String> unused(List<String> keys, Catalog catalog) {
-        Map<String, Long> oldestInLogs = new HashMap<>();
-        Map<String, Head> heads = new HashMap<>();
-        List<String> unused = new ArrayList<>();
-        Set<String> beingRewound = catalog.holds().jobs().stream()
-                .flatMap(job -> job.prepared().stream())
-                .map(ShardId::indexUuid)
-                .collect(Collectors.toSet());
         Map<String, Long> lowest = keys.stream()
                 .map(Keys::parseDefinitionKey)
                 .filter(Objects::nonNull)
                 .collect(Collectors.toMap(Keys.DefinitionKey::indexUuid, Keys.DefinitionKey::version, Math::min));
-        for (String key : keys) {
-            Keys.DefinitionKey stored = Keys.parseDefinitionKey(key);
-            if (stored == null || beingRewound.contains(stored.indexUuid())) continue;
+        List<String> garbage = Pin.unpinned(
+                keys.stream().filter(key -> isSuperseded(key, catalog)).toList(), CatalogPins.of(catalog));
+        Map<String, Head> heads = new HashMap<>();
+        Map<String, Pin> ofLogs = new LinkedHashMap<>();
+        for (String key : garbage) {
+            Keys.DefinitionKey stored = Objects.requireNonNull(Keys.parseDefinitionKey(key));
             IndexMetadata index = catalog.byUuid(stored.indexUuid());
-            boolean used = index != null
-                    && (stored.version() >= index.mappingVersion()
-                            ? new Definition.Id(stored.version(), stored.tag())
-                                    .equals(index.definition().id())
-                            : stored.version()
-                                    >= oldestInLogs.computeIfAbsent(
-                                            index.uuid(),
-                                            uuid -> oldestInLogs(index, lowest.getOrDefault(uuid, 0L), heads)));
-            if (!used) unused.add(key);
+            if (index != null && stored.version() < index.mappingVersion())
+                ofLogs.computeIfAbsent(index.uuid(), uuid -> pinOfLogs(index, lowest.getOrDefault(uuid, 0L), heads));
         }
-        return unused;
+        return Pin.unpinned(garbage, List.copyOf(ofLogs.values()));
     }
 
-    private long oldestInLogs(IndexMetadata index, long lowestStored, Map<String, Head> heads) {
+    /** Whether the key is of a definition other than the one that the catalog names for its index. */
+    private static boolean isSuperseded(String key, Catalog catalog) {
+        Keys.DefinitionKey stored = Keys.parseDefinitionKey(key);
+        if (stored == null) return false;
+        IndexMetadata index = catalog.byUuid(stored.indexUuid());
+        return index == null
+                || !new Definition.Id(stored.version(), stored.tag())
+                        .equals(index.definition().id());
+    }
+
+    /** Keeps the earlier versions that the index's logs and histories may name, and all of them until those have been read. */
+    private Pin pinOfLogs(IndexMetadata index, long lowestStored, Map<String, Head> heads) {
         boolean hasHistory = index.definition().damage() != null || index.retentionMillis() > 0;
         reads.run(index.uuid(), () -> {
             long oldest = Long.MAX_VALUE;
@@ -101,7 +103,10 @@ public final class DefinitionCleanup {
             }
             published.put(index.uuid(), oldest > lowestStored ? oldest : 0);
         });
-        return published.getOrDefault(index.uuid(), 0L);
+        long from = published.getOrDefault(index.uuid(), 0L);
+        return Pin.of(
+                "logs/" + index.uuid(),
+                new PinnedObjects.Range(Keys.DEFINITIONS + index.uuid() + "/", from, index.mappingVersion()));
     }
 
     /** With no waypoint yet, the first may be on its way. A lost start may be put back. */

@@ -8,7 +8,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * All that keeps a shard's objects in the bucket, beside its own checkpoints.
+ * The catalog's snapshots, their jobs and the restored indices' loans. Cleaners see them as pins, through {@link CatalogPins}.
  *
  * @param snapshots oldest first
  * @param jobs the snapshots and restores that are under way. Each keeps all objects of the indices that it may read.
@@ -49,6 +49,15 @@ public record RetentionHolds(List<SnapshotEntry> snapshots, List<Job> jobs, List
 
     public boolean runs(String jobId) {
         return jobs.stream().anyMatch(job -> job.id().equals(jobId));
+    }
+
+    /** The uuids of the index and of those that it borrows from. */
+    public Stream<String> andLenders(String indexUuid) {
+        return Stream.concat(
+                Stream.of(indexUuid),
+                loans.stream()
+                        .filter(loan -> loan.borrower().equals(indexUuid))
+                        .flatMap(loan -> loan.lenders().stream()));
     }
 
     public RetentionHolds with(SnapshotEntry entry) {

@@ -2,6 +2,7 @@ package io.sluice.shard;
 
 import io.sluice.id.ShardId;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A node's disk and indexing side, as replication sees it. Methods may block, and run on worker threads. */
@@ -26,6 +27,11 @@ public interface ShardHost extends HistoryContext {
 
     /** Whether the shard's index is known to be deleted, which is final. It does not block. */
     boolean isDeleted(ShardId shard);
+
+    /** Those of the bucket's keys that no stored pin keeps, by the newest catalog that this node knows. It does not block. */
+    default List<String> unpinnedInKnownCatalog(List<String> garbage) {
+        return garbage;
+    }
 
     /** Whether the shard's index is older than this process. It does not block. */
     default boolean existedAtStart(ShardId shard) {

@@ -111,7 +111,7 @@ public final class Branches {
         long now = fibers.wallMillis();
         RetentionHolds.Job job = jobs.newJob(
                 source.copy(target.name(), target.uuid(), now).shardIds(),
-                JobScopes.andLenders(source.uuid(), catalogs.current().holds()));
+                catalogs.current().holds().andLenders(source.uuid()));
         UnaryOperator<Catalog> start = catalog -> {
             if (catalog.byUuid(source.uuid()) == null) throw SluiceException.indexNotFound(source.name());
             return catalog;

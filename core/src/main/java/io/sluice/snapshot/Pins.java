@@ -6,31 +6,36 @@ import io.sluice.blob.PeriodicSteps;
 import io.sluice.blob.Requests;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
+import io.sluice.catalog.CatalogPins;
 import io.sluice.catalog.RetentionHolds;
-import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Keys;
+import io.sluice.format.Pin;
+import io.sluice.format.PinnedObjects;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
-import java.util.ArrayList;
+import io.sluice.shard.ShardHost;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
- * Says which of a shard's unused objects no snapshot and no restored index needs either.
+ * Finds the catalog's {@link Pin}s and their lists for a cleaner, and says which of its garbage they leave.
  *
  * <p>A snapshot enters the catalog before it chooses its checkpoints, and a cleaner reads the catalog after it has found its
  * garbage. So either the cleaner sees the snapshot, or the snapshot's checkpoints are too new to use that garbage. How late
- * the delete then lands does not matter. For fibers only.
+ * the delete then lands does not matter.
+ *
+ * <p>Only a stored pin can name a pack or a log slot, and such a pin protects no more than its holder's progress. So those are judged by
+ * the catalog that the node already has, which costs no request. For fibers only.
  */
-public final class Pins {
+public final class Pins implements PinnedObjects.Lists {
     /** An old list is safe, and a deleted index may have hundreds of borrowers to ask. */
     private static final int GRACES_PER_READ_OF_BORROWED = 5;
 
     private final Fibers fibers;
     private final Requests requests;
+    private final ShardHost host;
     private final long borrowedLastsMillis;
     private final Map<String, KeySet> bySnapshot = new HashMap<>();
     private final Map<ShardId, Reading> byBorrower = new HashMap<>();
@@ -39,9 +44,10 @@ public final class Pins {
 
     private record Reading(KeySet keys, long atMillis) {}
 
-    public Pins(Fibers fibers, Requests requests, long graceMillis) {
+    public Pins(Fibers fibers, Requests requests, ShardHost host, long graceMillis) {
         this.fibers = fibers;
         this.requests = requests;
+        this.host = host;
         this.borrowedLastsMillis = GRACES_PER_READ_OF_BORROWED * graceMillis;
         this.reads = requests.steps(PeriodicSteps.SHORT_MILLIS, graceMillis);
     }
@@ -49,13 +55,16 @@ public final class Pins {
     /**
      * Those of the objects that may be deleted. One stays while that cannot be told.
      *
-     * @param garbage objects under shards' {@code segments/}, which no present or later checkpoint of their own shard uses
+     * @param garbage objects that no present or later checkpoint of their own shard uses
      */
     public List<String> unpinned(List<String> garbage) {
-        if (garbage.isEmpty()) return garbage;
+        if (garbage.stream().allMatch(key -> Keys.parseSegmentKey(key) == null))
+            return host.unpinnedInKnownCatalog(garbage);
         Catalog catalog = readCatalog();
         RetentionHolds holds = catalog.holds();
-        List<String> free = outside(holds, JobScopes.outside(catalog, garbage));
+        bySnapshot.keySet().removeIf(uuid -> !holds.lists(uuid));
+        byBorrower.values().removeIf(reading -> fibers.millis() - reading.atMillis() >= borrowedLastsMillis);
+        List<String> free = Pin.unpinned(garbage, CatalogPins.of(catalog), this);
         // A restored shard may have given an object back just after a snapshot of it pinned that object.
         return free.isEmpty()
                         || holds.loans().isEmpty()
@@ -64,29 +73,8 @@ public final class Pins {
                 : List.of();
     }
 
-    private List<String> outside(RetentionHolds holds, List<String> garbage) {
-        bySnapshot.keySet().removeIf(uuid -> !holds.lists(uuid));
-        byBorrower.values().removeIf(reading -> fibers.millis() - reading.atMillis() >= borrowedLastsMillis);
-        List<String> free = new ArrayList<>(garbage);
-        for (SnapshotEntry entry : holds.snapshots()) {
-            if (entry.state() == SnapshotEntry.State.SUCCESS && !free.isEmpty()) free.removeIf(pinnedBy(entry.uuid()));
-        }
-        for (RetentionHolds.Loan loan : holds.loans()) {
-            Map<Integer, Predicate<String>> byShard = new HashMap<>();
-            free.removeIf(key -> {
-                ShardId lender =
-                        Objects.requireNonNull(Keys.parseSegmentKey(key)).shard();
-                // A restored shard has the number of the shard that it came from.
-                return loan.lenders().contains(lender.indexUuid())
-                        && byShard.computeIfAbsent(
-                                        lender.number(), number -> borrowedBy(new ShardId(loan.borrower(), number)))
-                                .test(key);
-            });
-        }
-        return free;
-    }
-
-    private Predicate<String> pinnedBy(String uuid) {
+    @Override
+    public Predicate<String> ofSnapshot(String uuid) {
         if (!bySnapshot.containsKey(uuid))
             reads.run(Keys.snapshot(uuid), () -> {
                 SnapshotContent content = SnapshotContent.read(fibers, requests, uuid);
@@ -101,7 +89,8 @@ public final class Pins {
         return known == null ? _ -> true : known::contains;
     }
 
-    private Predicate<String> borrowedBy(ShardId borrower) {
+    @Override
+    public Predicate<String> borrowedBy(ShardId borrower) {
         if (!byBorrower.containsKey(borrower))
             reads.run(Keys.borrowed(borrower), () -> {
                 KeySet keys = new KeySet(Borrowed.read(requests, borrower).value().keys().stream());

@@ -19,6 +19,7 @@ import io.sluice.catalog.SnapshotEntry;
 import io.sluice.cluster.ClusterView;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Keys;
+import io.sluice.format.Pin;
 import io.sluice.id.Uuids;
 import io.sluice.runtime.Fibers;
 import io.sluice.transport.Transport;
@@ -207,7 +208,9 @@ public final class Snapshots {
                     indices.stream()
                             .flatMap(restored -> restored.source().shards().stream())
                             .flatMap(shard -> shard.keys().stream())
-                            .map(JobScopes::indexOf));
+                            .map(key -> Objects.requireNonNull(Keys.parseSegmentKey(key))
+                                    .shard()
+                                    .indexUuid()));
             UnaryOperator<Catalog> trial = catalog -> {
                 var _ = checked.apply(catalog);
                 return catalog;
@@ -235,10 +238,13 @@ public final class Snapshots {
         PeriodicSteps<String> lists = requests.steps(PeriodicSteps.SHORT_MILLIS, graceMillis);
         Deletions deletions = requests.deletions();
         SnapshotSchedule schedule = new SnapshotSchedule(fibers, catalogs, this, bucket.health(), graceMillis);
+        PinExpiry pinExpiry = new PinExpiry(fibers, catalogs, graceMillis);
         for (long sweptAt = fibers.millis(), rounds = 0; ; ) {
             fibers.sleep(ORPHANS_EVERY_MILLIS);
             schedule.tend(isController.getAsBoolean());
+            List<Pin> expired = pinExpiry.watch();
             if (!isController.getAsBoolean()) continue;
+            if (!expired.isEmpty()) steps.run("expired pins", () -> pinExpiry.remove(expired));
             jobs.endOrphans();
             if (fibers.millis() - sweptAt < graceMillis) continue;
             sweptAt = fibers.millis();

@@ -4,6 +4,7 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
+import io.sluice.format.Pin;
 import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LuceneStorage;
@@ -16,6 +17,7 @@ import io.sluice.shard.ShardStorage;
 import io.sluice.write.primary.Primaries;
 import io.sluice.write.primary.RecordSummaries;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -146,6 +148,11 @@ final class LuceneHost implements ShardHost {
         long retentionMillis = known.rebuildInto(index.uuid()) == null ? index.retentionMillis() : 0;
         return new Keeping(
                 retentionMillis, RecordSummaries.idOf(index.definition().id()));
+    }
+
+    @Override
+    public List<String> unpinnedInKnownCatalog(List<String> garbage) {
+        return Pin.unpinned(garbage, catalog.current().extensions().pins());
     }
 
     @Override

@@ -36,7 +36,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Removes the packs and logs of dead writers, and those objects of deleted shards that nothing pins. Heads, seals and owners stay. */
+/** Removes the packs and logs of dead writers, and the objects of deleted shards, unless they are pinned. Heads, seals and owners stay. */
 public final class Janitor {
     private static final int CHAPTER_PAGES_PER_ROUND = 10;
 
@@ -65,7 +65,7 @@ public final class Janitor {
         this.node = node;
         this.requests = node.bucket().requests(Priority.CLEANUP, () -> true);
         this.seals = new Seals(node.fibers(), requests);
-        this.pins = new Pins(node.fibers(), requests, node.cleanupGraceMillis());
+        this.pins = new Pins(node.fibers(), requests, node.host(), node.cleanupGraceMillis());
         this.steps = requests.steps(node.cleanupGraceMillis(), node.cleanupGraceMillis());
         this.items = requests.steps(PeriodicSteps.SHORT_MILLIS, node.cleanupGraceMillis());
         this.deletions = requests.deletions();
@@ -114,7 +114,7 @@ public final class Janitor {
             keys.stream().filter(key -> !key.equals(Keys.log(writer, sealSlot))).forEach(garbage::add);
         });
         suspects = notRunning;
-        deletions.delete(garbage);
+        deletions.delete(pins.unpinned(garbage));
     }
 
     /**
@@ -175,11 +175,12 @@ public final class Janitor {
                 .filter(ofDeletedShards(inCatalog))
                 .toList();
         retired.retainAll(garbage.stream().map(Janitor::shardOf).collect(Collectors.toSet()));
-        Map<Boolean, List<String>> byPinnable =
+        // The histories' lists go first and apart, since they need no read of the catalog.
+        Map<Boolean, List<String>> bySegment =
                 garbage.stream().collect(Collectors.partitioningBy(key -> Keys.parseSegmentKey(key) != null));
-        deletions.delete(byPinnable.getOrDefault(false, List.of()));
+        deletions.delete(pins.unpinned(bySegment.getOrDefault(false, List.of())));
         new UploadNotes(requests, items, deletions)
-                .deleteWithTheirUploads(pins.unpinned(byPinnable.getOrDefault(true, List.of())));
+                .deleteWithTheirUploads(pins.unpinned(bySegment.getOrDefault(true, List.of())));
     }
 
     /** A month's history of a large index has millions of chapters, so each round lists only some more of them. */

@@ -9,6 +9,8 @@ import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
 import io.sluice.format.Owner;
+import io.sluice.format.Pin;
+import io.sluice.format.PinnedObjects;
 import io.sluice.format.Pointer;
 import io.sluice.format.Stored;
 import io.sluice.history.HistoryEntry;
@@ -422,33 +424,28 @@ final class HistoryKeeper {
                 shard, term, new Owner.LogRange(writer.id(), from, writer.log().confirmedSlots()));
     }
 
-    /** Those of the objects that the history does not need. */
-    List<String> unneeded(List<String> garbage) {
-        if (choosingWaypoint) return List.of();
+    /** What the history needs now. While it chooses a waypoint, or lacks its start, that is all that it might need. */
+    Pin pin() {
+        String holder = "history/" + shard;
+        if (choosingWaypoint) return Pin.of(holder, new PinnedObjects.Under(""));
         Set<String> needed = new HashSet<>(upcoming);
         stored.known().keys().forEach(needed::add);
-        return garbage.stream()
-                .filter(key -> !needed.contains(key) && !mayBeOfLostStart(key))
-                .toList();
+        PinnedObjects listed = new PinnedObjects.Exact(needed);
+        return lacksStart() ? Pin.of(holder, listed, mayBeOfLostStart()) : Pin.of(holder, listed);
     }
 
     boolean lacksStart() {
         return stored.known().lacksStart();
     }
 
-    private boolean mayBeOfLostStart(String key) {
-        if (!lacksStart()) return false;
-        Keys.SegmentKey object = Keys.parseSegmentKey(key);
+    private PinnedObjects mayBeOfLostStart() {
         long firstKnownTerm = stored.known()
                 .sinceLoss()
                 .each(Waypoint.class)
                 .mapToLong(point -> point.checkpoint().id().term())
                 .findFirst()
                 .orElse(Long.MAX_VALUE);
-        return object == null
-                || !object.shard().equals(shard)
-                || object.term() < firstKnownTerm
-                || key.startsWith(Keys.CHAPTERS);
+        return new PinnedObjects.AllBut(new PinnedObjects.Range(Keys.segments(shard), firstKnownTerm, Long.MAX_VALUE));
     }
 
     /**

@@ -5,6 +5,7 @@ import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Head;
 import io.sluice.format.Owner;
+import io.sluice.format.Pin;
 import io.sluice.history.ChapterRoom;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
@@ -115,7 +116,7 @@ public final class PrimaryTerm {
 
     /** The shard's objects that neither its checkpoints nor its history can need. */
     List<String> garbage() {
-        return history.unneeded(checkpoints.garbage());
+        return Pin.unpinned(checkpoints.garbage(), List.of(history.pin()));
     }
 
     /** The other objects outside packs that it knows of. */

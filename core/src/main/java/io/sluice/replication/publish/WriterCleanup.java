@@ -41,14 +41,14 @@ final class WriterCleanup {
     private final Deletions deletions;
     private long round;
 
-    /** How many log slots and packs, together, are known to be deleted. */
+    /** How many log slots and packs, together, are known to be deleted or pinned. */
     private long deletedSlotsAndPacks;
 
     WriterCleanup(NodeContext node, Writer writer) {
         this.node = node;
         this.writer = writer;
         this.requests = node.bucket().requests(Priority.CLEANUP, writer::running);
-        this.pins = new Pins(node.fibers(), requests, node.cleanupGraceMillis());
+        this.pins = new Pins(node.fibers(), requests, node.host(), node.cleanupGraceMillis());
         long sweepMillis = ROUNDS_PER_SWEEP * node.cleanupGraceMillis() / 2;
         this.steps = requests.steps(node.cleanupGraceMillis() / 2, node.cleanupGraceMillis());
         this.items = requests.steps(PeriodicSteps.SHORT_MILLIS, sweepMillis);
@@ -150,7 +150,7 @@ final class WriterCleanup {
             };
             if (parsed.number() < firstKept) garbage.add(key);
         }
-        deletions.delete(garbage);
+        deletions.delete(pins.unpinned(garbage));
         deletedSlotsAndPacks = logStart + oldestPack;
     }
 
