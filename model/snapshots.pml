@@ -1,6 +1,6 @@
 /*
  * A pin wins against a late delete and against a deleted index's sweep, and passes from a snapshot to a restored index
- * and on to that one's snapshot. It follows Pins, Snapshots, Restoration, WriterCleanup and Janitor.
+ * and on to that one's snapshot. It follows Pins, CatalogPins, Snapshots, Restoration, WriterCleanup and Janitor.
  *
  * The source index has one shard, whose checkpoint uses one object at a time. A set of objects is a bit mask. The
  * cleaner stands for any primary, deposed or not, and for the janitor: each of its steps may be as late as it likes,
