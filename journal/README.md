@@ -14,6 +14,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [A primary that fails](forfeits.md): giving up one shard without a seal, and merges that wait for room.
 - [Mappings as immutable objects](definitions.md): replaying each write by the mapping that accepted it.
 - [Snapshots](snapshots.md): pins that win against a late delete.
+- [One pin record](pins.md): what every cleaner consults, and where pins are stored and expire.
 - [History](history.md): rewinding to any instant, by chapters and waypoints.
 - [Requests of an idle cluster](idle-requests.md): what cleanup costs at rest.
 - [Protocol code runs on fibers](fibers.md): blocking code that a simulator can schedule.
@@ -161,6 +162,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [A load generator that checks its answers](load-generator.md): judging every hit at full speed.
 - [A benchmark for the search box](search-box-benchmark.md): shoppers' traffic, a model of its answers, and the roofline.
 - [The baseline](baseline.md): the commit that speed is compared with.
+- [Benchmarks for speed](speed-benchmarks.md): a shard as one of 400, heavy searches and feeds, with release 0.5.0's figures.
 - [Modules](modules.md): how the code is divided.
 - [Names](names.md): what each class was called before, for reading older entries.
 - [Measuring vector searches](vector-benchmark.md): made-up and real vectors, recall under updates, and OpenSearch's settings.
