@@ -25,6 +25,7 @@ It would miss an option that is parsed into a field and then used wrongly. The o
 | `max_determinized_states` of `regexp` | The same | Obeyed below Lucene's default |
 | A snapshot's or restore's `expand_wildcards` and `allow_no_indices` | Which indices are taken | Obeyed, but `open` includes closed indices. The high-level Java client sends it unasked, and a backup must not shrink for that |
 | A point in time's body that chooses other indices than its URL | Which indices it holds | Refused |
+| A `keep_alive` in that body that differs from the URL's | When it expires | Refused. Equality would be too strict, and obeying the body would shorten it: the high-level Java client sends both, and rounds the body's down to a tenth of its unit, so `100s` becomes `1.6m` |
 | `forbid_closed_indices=true` of `_stats` | 200 where the caller wanted a 400 | Obeyed if it is sent. The default still answers for a closed index, whose copies stay loaded |
 | `verbose=false` in a list of snapshots | Which keys are shown | Obeyed |
 
@@ -50,7 +51,6 @@ document's copies refuse searches too. In an outage a lookup therefore adds up t
 ## Known exceptions
 
 - `human` adds no second spelling of sizes, and a score function's `_name` is not shown in an explanation. Both only label what is there.
-- The `keep_alive` in a point in time's body is not compared with the URL's, which counts, since the Java client rounds it there.
 - `_source.excludes` in a mapping hides fields and still stores them, by design, so that an update loses none.
 - An expunge rewrites segments only. Snapshots and history keep the document. A shard's compression dictionary was trained on sources, so it may hold pieces of one. That was not tested.
 

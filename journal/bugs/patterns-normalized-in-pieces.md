@@ -16,7 +16,11 @@ private-use character, then a letter and a digit, since a filter may strip the f
 **Wrong guesses.** Leaving out `trim` alone would have fixed only the report. Guards alone broke `*l'avion*` under `elision`: the star may
 stand for nothing, and then the article is stripped. So the text beside an outer star is also tried as the value's end, unless that only drops spaces.
 That exception was too wide at first. With punctuation turned into spaces and then trimmed, the prefix `Acme Inc.` missed "Acme Inc.", which the release found. An independent
-comparison with the release showed it. Now only a space that the pattern spells out is required. A regular expression's `.*` is not tried as nothing in this way.
+comparison with the release showed it. Now only a space that the pattern spells out is required. A regular expression whose only operators are `.` and `.*` is tried in the same ways,
+as a union. Joining variants of any expression's text could have made a malformed one valid.
+
+**Still open.** Other regular expressions' `.*` is not tried as nothing, nor is a star inside a pattern. And no one guard is right for a filter that depends on the character beside a run:
+ICU's title case makes `New Y?Rk` of `new y?rk`, since the guard is no letter. Both are a known issue.
 
 **Cost.** A prefix is normalized twice and a wildcard up to four times. `?` still stands for one character of the term, so `stra?e` misses a `straße` that was folded to `strasse`.
 

@@ -27,6 +27,7 @@ class NormalizedPatternsTest {
              'zeros':{'type':'pattern_replace','pattern':'^0+','replacement':''},
              'once':{'type':'pattern_replace','pattern':'aa','replacement':'a'},
              'spaced':{'type':'pattern_replace','pattern':'[.+]','replacement':' '},
+             'title':{'type':'icu_transform','id':'Any-Title'},
              'six':{'type':'truncate','length':6}}""";
 
     private static final List<String> CHARACTERS =
@@ -153,6 +154,11 @@ class NormalizedPatternsTest {
             spaced trim;        prefix;   Acme Inc.;     Acme Inc.,Acme Inc. US,Acme Inca; Acme Inc.,Acme Inc. US
             spaced trim;        wildcard; *.NET*;        .NET,ASP.NET 8,INTERNET;          .NET,ASP.NET 8
             spaced trim;        wildcard; * C++*;        C++,in C++,in C++ 20,in CSS;      in C++,in C++ 20
+            spaced trim;        regexp;   Acme Inc\\..*; Acme Inc.,Acme Inc. US,Acme Inca; Acme Inc.,Acme Inc. US
+            spaced trim;        regexp;   .*\\.NET.*;   .NET,ASP.NET 8,INTERNET;          .NET,ASP.NET 8
+            spaced trim;        regexp;   .* C\\+\\+.*; C++,in C++,in C++ 20,in CSS;      in C++,in C++ 20
+            spaced trim;        regexp;   \\(.\\|\\..*; (a|.,(a|. b,(a,(a|b;             (a|.,(a|. b
+            elision;            regexp;   .*l'avion.*;   l'avion,de l'avion,un avion;      l'avion,de l'avion
             once;               query_string; k:aaaa?;   aaaab,ab;                         aaaab
             """)
     void filtersThatLookAtNeighboursSeeTheWholePattern(
@@ -160,5 +166,20 @@ class NormalizedPatternsTest {
         List<String> values = List.of(written.split(",", -1));
         ObjectNode query = clause(type, type.equals("query_string") ? "query" : "k", pattern);
         assertThat(found(index(filters, values), values, query)).containsExactly(expected.split(",", -1));
+    }
+
+    /** Shows a known issue: each pattern should find its value, as the whole value does. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            title;       wildcard; new y?rk;        new york
+            title;       regexp;   new y.rk;        new york
+            spaced trim; regexp;   [A-Z]+ Inc\\..*; ACME Inc.
+            """)
+    void aPatternMissesItsValueIfAFilterDependsOnWhatAWildcardStandsFor(
+            String filters, String type, String pattern, String value) throws IOException {
+        List<String> values = List.of(value);
+        MemoryIndex index = index(filters, values);
+        assertThat(found(index, values, clause("term", "k", value))).containsExactly(value);
+        assertThat(found(index, values, clause(type, "k", pattern))).isEmpty();
     }
 }

@@ -32,6 +32,7 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.util.QueryBuilder;
 import org.apache.lucene.util.graph.GraphTokenStreamFiniteStrings;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -343,6 +344,30 @@ class RandomSynonymsTest {
                                 .isSubsetOf(right);
                     });
         }
+    }
+
+    /** Shows a known issue, which {@link #aTextFindsNoOtherText} also meets if it is given some hundreds of seeds. */
+    @ParameterizedTest
+    @ValueSource(strings = {"same stop", "plain stop"})
+    void aPhraseClosesTheGapOfAStopWordAfterASynonymAsInOpenSearch(String searching) throws IOException {
+        var draw = new Draw(0, List.of(List.of("tee", "shirt t t")));
+        MemoryIndex index = draw.index("stop", searching, Stream.of("shirt t t oak", "shirt oak"));
+        assertThat(index.search(json(PHRASE.formatted("shirt t t oak", "default"))))
+                .containsOnlyKeys("d0");
+        assertThat(index.search(json(PHRASE.formatted("shirt t t oak", "default_search"))))
+                .containsOnlyKeys("d0", "d1");
+        assertThat(hits(index, new LuceneReading(draw.searching(searching), false, "title").phrase("shirt t t oak", 0)))
+                .contains("d1");
+    }
+
+    @Test
+    void aPhraseClosesTheGapOfAStopWordAheadOfASynonymToo() throws IOException {
+        var draw = new Draw(0, List.of(List.of("tv", "television set")));
+        MemoryIndex index = draw.index("stop", "stop same", Stream.of("stand a tv", "stand tv"));
+        assertThat(index.search(json(PHRASE.formatted("stand a tv", "default"))))
+                .containsOnlyKeys("d0");
+        assertThat(index.search(json(PHRASE.formatted("stand a tv", "default_search"))))
+                .containsOnlyKeys("d0", "d1");
     }
 
     @ParameterizedTest

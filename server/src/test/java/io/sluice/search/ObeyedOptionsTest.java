@@ -77,6 +77,20 @@ final class ObeyedOptionsTest {
         SearchRig.assertFails(client.request("create_pit", url, body.formatted(other)), 400, "in the URL");
     }
 
+    /** The second column is what the high-level Java client makes of the first. */
+    @ParameterizedTest
+    @CsvSource({"1m, 1m, 1h", "60s, 1m, 59s", "61s, 1m, 1.1m", "100s, 1.6m, 1.5m", "86399s, 23.9h, 1d", "90m, 1.5h, 1h"
+    })
+    void theBodyOfAPointInTimeMayOnlyRepeatItsKeepAlive(String inUrl, String same, String other) {
+        String url = "index=items&keep_alive=" + inUrl;
+        RigNode client = rig.node("client");
+        String id = client.request("create_pit", url, "{'keep_alive':'" + same + "'}")
+                .required("pit_id")
+                .asText();
+        client.request("delete_pit", "", "{'pit_id':['" + id + "']}");
+        SearchRig.assertFails(client.request("create_pit", url, "{'keep_alive':'" + other + "'}"), 400, "in the URL");
+    }
+
     @Test
     void theLimitsOnAnalysisAndOnNewNamesAreObeyed() {
         assertThat(AnalyzeRequest.answer(rig.schema, json("{'text':'a b'}")).get("tokens"))

@@ -1,8 +1,12 @@
 package io.sluice.mapping.analysis;
 
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.lucene.analysis.Analyzer;
+import org.jspecify.annotations.Nullable;
 
 /** Changes the text of one of Lucene's regular expressions as an analyzer changes a value. The analyzer never sees the syntax. */
 public final class RegexpNormalizer {
@@ -25,9 +29,47 @@ public final class RegexpNormalizer {
 
     /** A malformed expression stays malformed. */
     public static String normalize(Analyzer analyzer, String field, String pattern) {
+        int[] wildcard = asWildcard(pattern);
+        List<int[]> alternatives =
+                wildcard == null ? List.of() : WildcardNormalizer.alternatives(analyzer, field, wildcard, false);
+        if (alternatives.size() > 1)
+            return alternatives.stream().map(RegexpNormalizer::asGroup).collect(Collectors.joining("|"));
         try (var text = new PatternText(analyzer, field)) {
             return new RegexpNormalizer(pattern, text).normalize();
         }
+    }
+
+    /** Returns null if the expression has other syntax than {@code .} and {@code .*}. */
+    private static int @Nullable [] asWildcard(String pattern) {
+        Matcher syntax = SYNTAX.matcher(pattern);
+        IntStream.Builder parts = IntStream.builder();
+        for (int at = 0; at < pattern.length(); ) {
+            if (pattern.charAt(at) == '.') {
+                boolean repeats = pattern.startsWith(".*", at);
+                parts.add(repeats ? WildcardNormalizer.ANY_TEXT : WildcardNormalizer.ANY_CHARACTER);
+                at += repeats ? 2 : 1;
+                continue;
+            }
+            if (syntax.region(at, pattern.length()).lookingAt()) return null;
+            if (pattern.charAt(at) == '\\') at++;
+            parts.add(pattern.codePointAt(at));
+            at = pattern.offsetByCodePoints(at, 1);
+        }
+        return parts.build().toArray();
+    }
+
+    private static String asGroup(int[] wildcard) {
+        return IntStream.of(wildcard)
+                .mapToObj(part -> switch (part) {
+                    case WildcardNormalizer.ANY_TEXT -> ".*";
+                    case WildcardNormalizer.ANY_CHARACTER -> ".";
+                    default -> escaped(part);
+                })
+                .collect(Collectors.joining("", "(", ")"));
+    }
+
+    private static String escaped(int character) {
+        return (OPERATORS.indexOf(character) >= 0 ? "\\" : "") + Character.toString(character);
     }
 
     private String normalize() {
@@ -78,10 +120,7 @@ public final class RegexpNormalizer {
     }
 
     private void addEscaped(String plain) {
-        for (int i = 0; i < plain.length(); i++) {
-            if (OPERATORS.indexOf(plain.charAt(i)) >= 0) normalized.append('\\');
-            normalized.append(plain.charAt(i));
-        }
+        plain.codePoints().forEach(character -> normalized.append(escaped(character)));
     }
 
     /** Only a letter that becomes one other letter changes. An escaped one names a class, which in the other case means its opposite. */

@@ -15,8 +15,8 @@ import org.apache.lucene.analysis.Analyzer;
  * pattern is an array of code points, in which the two wildcards are negative.
  */
 public final class WildcardNormalizer {
-    private static final int ANY_CHARACTER = -1;
-    private static final int ANY_TEXT = -2;
+    static final int ANY_CHARACTER = -1;
+    static final int ANY_TEXT = -2;
 
     private WildcardNormalizer() {}
 
@@ -26,26 +26,31 @@ public final class WildcardNormalizer {
      * {@code l'avion} and {@code de l'avion}. White space that the pattern spells out is always required.
      */
     public static List<String> normalize(Analyzer analyzer, String field, String pattern) {
-        int[] whole = parse(pattern);
+        return alternatives(analyzer, field, parse(pattern), Trait.TRUNCATES.isOf(analyzer)).stream()
+                .map(WildcardNormalizer::format)
+                .toList();
+    }
+
+    /** As {@link #normalize(Analyzer, String, String)}, for a pattern that is already parsed. */
+    static List<int[]> alternatives(Analyzer analyzer, String field, int[] whole, boolean truncates) {
         int start = 0;
         int end = whole.length;
         while (start < end && whole[start] == ANY_TEXT) start++;
         while (end > start && whole[end - 1] == ANY_TEXT) end--;
-        Map<String, String> byText = new LinkedHashMap<>();
+        Map<String, int[]> byText = new LinkedHashMap<>();
         Set<String> spaceless = new HashSet<>();
         try (var text = new PatternText(analyzer, field)) {
             for (int from : IntStream.of(0, start).distinct().toArray()) {
                 for (int to : IntStream.of(whole.length, end).distinct().toArray()) {
                     int[] written = Arrays.copyOfRange(whole, from, to);
                     int[] normalized = normalize(written, text);
-                    if (Trait.TRUNCATES.isOf(analyzer)) normalized = cut(normalized, written, text, analyzer, field);
+                    if (truncates) normalized = cut(normalized, written, text, analyzer, field);
                     boolean isBesideSpace = written.length > 0
                             && ((from > 0 && Character.isWhitespace(written[0]))
                                     || (to < whole.length && Character.isWhitespace(written[written.length - 1])));
                     boolean differsBeyondSpaces = spaceless.add(withoutStarsAndSpaces(normalized));
                     // A space that a filter made of punctuation is not required, or "Inc.*" would miss "Inc.".
-                    if (differsBeyondSpaces || !isBesideSpace)
-                        byText.putIfAbsent(withoutStars(normalized), format(normalized));
+                    if (differsBeyondSpaces || !isBesideSpace) byText.putIfAbsent(withoutStars(normalized), normalized);
                 }
             }
         }

@@ -7,6 +7,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexExpression;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
+import io.sluice.json.TimeValues;
 import io.sluice.rest.IndexParams;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
@@ -20,17 +21,22 @@ import io.sluice.search.view.FixedViews;
 import io.sluice.search.view.FixedViews.Kind;
 import io.sluice.security.Role;
 import io.sluice.security.User;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The routes of scrolls and points in time. */
 final class FixedViewEndpoints {
     private static final SearchBody NOTHING =
             new SearchBody(Json.toBytes(Json.object().put("size", 0).put("track_total_hits", false)));
+    private static final Pattern ROUNDED_TIME = Pattern.compile("([1-9]\\d{0,8})(?:\\.(\\d))?(micros|ms|s|m|h|d)");
 
     private final Searches searches;
     private final FixedViews views;
@@ -144,10 +150,14 @@ final class FixedViewEndpoints {
                 });
     }
 
-    /** The high-level Java client repeats its URL in a body, which OpenSearch does not read. It rounds {@code keep_alive} there. */
+    /** The high-level Java client repeats its URL in a body, which OpenSearch does not read. */
     private static void requireBodyRepeatsUrl(RestRequest request) {
         JsonOptions body = Options.of("point_in_time", request.json());
-        List.of("keep_alive", "allow_partial_pit_creation", "ignore_throttled").forEach(body::get);
+        List.of("allow_partial_pit_creation", "ignore_throttled").forEach(body::get);
+        String keepAlive = body.text("keep_alive");
+        if (keepAlive != null && !repeatsKeepAlive(keepAlive, request.required("keep_alive")))
+            throw SluiceException.illegalArgument(
+                    "the body of a point in time has another [keep_alive] than its URL. Give it only in the URL");
         IndexExpression inUrl = IndexParams.of(request);
         List<String> names = body.words("indices");
         List<String> states = body.words("expand_wildcards");
@@ -164,6 +174,16 @@ final class FixedViewEndpoints {
             throw SluiceException.illegalArgument(
                     "the body of a point in time chooses other indices than its URL. Give [indices], [expand_wildcards],"
                             + " [ignore_unavailable] and [allow_no_indices] in the URL");
+    }
+
+    /** In the body, that client rounds down to a tenth of the unit, so {@code 100s} becomes {@code 1.6m}. */
+    private static boolean repeatsKeepAlive(String inBody, String inUrl) {
+        Matcher parts = ROUNDED_TIME.matcher(inBody);
+        Duration exact = TimeValues.parse("keep_alive", inUrl);
+        if (!parts.matches()) return TimeValues.parse("keep_alive", inBody).equals(exact);
+        Duration tenth = TimeValues.parse("keep_alive", "1" + parts.group(3)).dividedBy(10);
+        return exact.dividedBy(tenth)
+                == Long.parseLong(parts.group(1) + Objects.requireNonNullElse(parts.group(2), "0"));
     }
 
     private CompletableFuture<RestResponse> openPointInTime(RestRequest request) {
