@@ -404,6 +404,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Rot in terms or doc values could outlive its disk](bugs/rot-became-permanent.md)
 - [Rot under a running node was searched](bugs/rot-reaches-search.md)
 - [A returning replica never served, since its stale view filled the disk](bugs/stale-view-fills-disk.md)
+- [A restore that did not fit took a live index down](bugs/new-copy-fills-disk.md)
 - [An update made rot on the primary's disk permanent](bugs/update-keeps-damage.md)
 - [The watch over files took a failed open for damage](bugs/watch-takes-failed-open-for-damage.md)
 

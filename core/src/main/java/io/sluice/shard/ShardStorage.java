@@ -50,6 +50,19 @@ public interface ShardStorage {
         return () -> {};
     }
 
+    /** Whether its folder was empty when it was opened, and it has served no checkpoint since. It does not block. */
+    default boolean isNew() {
+        return false;
+    }
+
+    /**
+     * Sets room aside for all that a {@linkplain #isNew new} copy lacks, until it serves or closes. A later call replaces this one.
+     *
+     * @param forPrimary whether the shard has no primary until this copy loads, which lets it take the reserve's room for merges
+     * @throws IOException if the files would take room that the node's other shards need. The folder is then empty again
+     */
+    default void reserveFirstLoad(List<IndexFile> missing, boolean forPrimary) throws IOException {}
+
     /** That of this node. It does not block. */
     default Crowding crowding() {
         return Crowding.NONE;

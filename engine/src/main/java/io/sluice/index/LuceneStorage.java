@@ -51,6 +51,7 @@ public final class LuceneStorage implements ShardStorage {
     private final Views views;
     private final Object swapLock = new Object();
     private CheckpointId lastServed = CheckpointId.NONE;
+    private volatile boolean isNew;
 
     private final Object writerLock = new Object();
     private volatile @Nullable ShardWriter writer;
@@ -65,7 +66,8 @@ public final class LuceneStorage implements ShardStorage {
                 resources.resident(),
                 resources.limits().disk());
         this.headroom = resources.headroom().open(folder);
-        this.intake = new FileIntake(folder, resources.limits().unreadFromBytes());
+        this.isNew = folder.isEmpty();
+        this.intake = new FileIntake(folder, resources.limits().unreadFromBytes(), headroom::onDownloaded);
         this.audit = new FileAudit(folder, this::withdraw);
         this.cores = new SegmentCores(folder, resources.segmentMemory());
         this.views = new Views(reader -> release(List.of(reader)), audit::doubtAll);
@@ -190,6 +192,7 @@ public final class LuceneStorage implements ShardStorage {
             CheckpointReader next = openReader(commitPoint, views.current());
             for (IndexFile file : commitPoint.files()) folder.keep(file.name());
             lastServed = id;
+            isNew = false;
             views.serve(id, commitPoint.maxSeqNo(), next);
             headroom.onServed(commitPoint.files(), commitPoint.maxSeqNo());
         }
@@ -239,7 +242,27 @@ public final class LuceneStorage implements ShardStorage {
     }
 
     @Override
+    public boolean isNew() {
+        return isNew;
+    }
+
+    @Override
+    public void reserveFirstLoad(List<IndexFile> missing, boolean forPrimary) throws IOException {
+        long bytes = missing.stream().mapToLong(intake::bytesLacking).sum();
+        String shortage = headroom.tryReserveIncoming(bytes, forPrimary);
+        if (shortage == null) return;
+        // With files left in it, the folder would pass for a returning copy's when it is next opened.
+        keepOnly(Set.of());
+        String reason = "no room for a new copy of shard " + folder + ": " + shortage;
+        // The copy tries again for as long as it is wanted, so the note lapses by itself.
+        resources.room().note(reason);
+        throw new IOException(reason);
+    }
+
+    @Override
     public @Nullable Runnable claimRoom(long bytes) {
+        // A new copy has room only for its first checkpoint, if for that.
+        if (isNew) return null;
         DiskRoom room = resources.room();
         String shortage = room.shortage(folder, bytes);
         // The caller asks again for as long as it wants the room, so the note lapses by itself.

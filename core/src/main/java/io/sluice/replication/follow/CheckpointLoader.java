@@ -10,6 +10,7 @@ import io.sluice.format.StoredFile;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -129,6 +130,12 @@ final class CheckpointLoader {
         if (mayHaveLeftovers) keepOnlyFilesOf(manifest);
         mayHaveLeftovers = true;
         List<StoredFile> missing = downloader.missing(manifest.files());
+        if (storage.isNew() && !missing.isEmpty()) {
+            missing = unshared(missing);
+            List<IndexFile> files = missing.stream().map(StoredFile::file).toList();
+            // A new copy does not serve, so only a promotion makes it urgent.
+            node.fibers().perform(() -> storage.reserveFirstLoad(files, urgent));
+        }
         for (Slice slice : List.copyOf(slices.headMap(manifest.id(), true).values())) {
             List<StoredFile> inSlice = missing.stream().filter(slice::holds).toList();
             if (!inSlice.isEmpty()) downloader.unpack(inSlice, slice);

@@ -15,8 +15,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says how much a node's shards may still grow: the free space, less the {@link DiskReserve} and less what the node's primaries have
- * accepted and their copies may not have on disk yet. It is thread-safe, and only the methods that say so touch the disk.
+ * Says how much a node's shards may still grow: the free space, less the {@link DiskReserve}, less what new copies have yet to download,
+ * and less what the node's primaries have accepted and their copies may not have on disk yet. It is thread-safe, and only the methods
+ * that say so touch the disk.
  */
 public final class DiskHeadroom {
     /** Health warns once the node's data could grow by less than a fifth. */
@@ -33,6 +34,9 @@ public final class DiskHeadroom {
     private final Deque<Reservation> unreported = new ConcurrentLinkedDeque<>();
 
     private final AtomicLong pendingBytes = new AtomicLong();
+    /** What new copies have room for and have not downloaded yet. */
+    private final AtomicLong incomingBytes = new AtomicLong();
+
     private final AtomicLong largestSegmentBytes = new AtomicLong();
     private volatile long dataBytes;
     private volatile DiskSpace space = new DiskSpace(0, 0);
@@ -77,7 +81,7 @@ public final class DiskHeadroom {
 
     /** What is free beyond the reserve. It is negative if the reserve is short, and huge if the size is unknown. */
     private long spareBytes(DiskSpace of) {
-        return of.totalBytes() == 0 ? Long.MAX_VALUE / 2 : of.freeBytes() - reserveBytes(of);
+        return of.totalBytes() == 0 ? Long.MAX_VALUE / 2 : of.freeBytes() - incomingBytes.get() - reserveBytes(of);
     }
 
     private long reserveBytes(DiskSpace of) {
@@ -97,6 +101,8 @@ public final class DiskHeadroom {
         if (pressureAt(spare) == Crowding.NONE) return null;
         String figures = "%,d MB are free, and %,d MB are kept for deletes, merges and replays"
                 .formatted(now.freeBytes() / 1_000_000, reserveBytes(now) / 1_000_000);
+        long incomingMb = incomingBytes.get() / 1_000_000;
+        if (incomingMb > 0) figures += ", and %,d MB for new copies".formatted(incomingMb);
         return spare <= 0
                 ? "the disk is full, so its shards take only deletes: " + figures
                 : "the disk is nearly full, and its shards will take only deletes once it is: " + figures;
@@ -107,6 +113,8 @@ public final class DiskHeadroom {
         private final ShardFolder folder;
         /** Each lasts until its sequence number is served, oldest first. */
         private final Deque<Reservation> unpublished = new ArrayDeque<>();
+
+        private final AtomicLong ownIncomingBytes = new AtomicLong();
 
         private long servedSeqNo = -1;
         private volatile long servedBytes;
@@ -123,7 +131,40 @@ public final class DiskHeadroom {
             largestBytes = files.stream().mapToLong(IndexFile::length).max().orElse(0);
             largestSegmentBytes.accumulateAndGet(largestBytes, Math::max);
             space = folder.space();
+            setIncoming(0);
             releaseThrough(maxSeqNo);
+        }
+
+        /**
+         * Sets room aside for a new copy's download, in place of any that it had. The floor and the room of unpublished writes are
+         * never given out, and the rest of the reserve only to a primary. It touches the disk.
+         *
+         * @return null if it has the room. Otherwise why not, and it holds none
+         */
+        public @Nullable String tryReserveIncoming(long bytes, boolean forPrimary) {
+            setIncoming(0);
+            if (bytes == 0) return null;
+            // It claims before it looks, as a write does, so that of two which race at least one sees the other.
+            long others = setIncoming(bytes) - bytes;
+            DiskSpace now = folder.space();
+            releaseReported();
+            long kept = DiskReserve.floorBytes(now.totalBytes()) + pendingBytes.get();
+            if (!forPrimary) kept = Math.max(kept, reserveBytes(now));
+            if (now.totalBytes() == 0 || bytes <= now.freeBytes() - others - kept) return null;
+            setIncoming(0);
+            return "it needs %,d bytes of disk, and of the %,d that are free, %,d are kept for writes and other copies"
+                    .formatted(bytes, now.freeBytes(), Math.min(now.freeBytes(), others + kept));
+        }
+
+        /** Returns the node's total. */
+        private long setIncoming(long bytes) {
+            return incomingBytes.addAndGet(bytes - ownIncomingBytes.getAndSet(bytes));
+        }
+
+        /** The free space shows these bytes from now on. */
+        public void onDownloaded(long bytes) {
+            long before = ownIncomingBytes.getAndUpdate(left -> Math.max(0, left - bytes));
+            if (before > 0) incomingBytes.addAndGet(-Math.min(before, bytes));
         }
 
         /** Keeps room that it has reserved until the copies have the write with that sequence number. */
@@ -206,6 +247,7 @@ public final class DiskHeadroom {
 
         public void close() {
             releaseAll();
+            setIncoming(0);
             shares.remove(this);
             addUpShares();
         }

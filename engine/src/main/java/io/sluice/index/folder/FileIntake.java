@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class FileIntake {
 
     private final ShardFolder folder;
     private final long unreadFromBytes;
+    private final LongConsumer onReceived;
 
     /** The files being checked or downloaded. */
     private final Map<String, Activity> busy = new HashMap<>();
@@ -38,8 +40,12 @@ public final class FileIntake {
 
     private record Progress(IndexFile file, List<StripeProgress> stripes) {}
 
-    /** @param unreadFromBytes the size from which a segment that a restart finds is used without being read first */
-    public FileIntake(ShardFolder folder, long unreadFromBytes) {
+    /**
+     * @param unreadFromBytes the size from which a segment that a restart finds is used without being read first
+     * @param onReceived hears how many bytes a download has just written
+     */
+    public FileIntake(ShardFolder folder, long unreadFromBytes, LongConsumer onReceived) {
+        this.onReceived = onReceived;
         this.unreadFromBytes = unreadFromBytes;
         this.folder = folder;
     }
@@ -129,6 +135,15 @@ public final class FileIntake {
             release(file.name());
             throw e;
         }
+    }
+
+    /** How much is still to be downloaded of a file that is not whole. What an earlier process left is not counted. */
+    public synchronized long bytesLacking(IndexFile file) {
+        Progress earlier = paused.get(file.name());
+        if (earlier == null || !earlier.file().equals(file)) return file.length();
+        return earlier.stripes().stream()
+                .mapToLong(stripe -> stripe.end - stripe.position())
+                .sum();
     }
 
     private synchronized @Nullable Progress takePaused(String name) {
@@ -246,6 +261,7 @@ public final class FileIntake {
                 if (length > stripe.end - position) throw tooLong(file);
                 FileWrites.writeFully(channel, position, bytes, offset, length);
                 stripe.add(bytes, offset, length);
+                onReceived.accept(length);
                 if (position / RECORD_EVERY_BYTES != stripe.position() / RECORD_EVERY_BYTES) record();
                 writeBack.onWritten(channel, length);
             }

@@ -103,6 +103,10 @@ public final class ShardFolder {
         return gauge.measure(path);
     }
 
+    public synchronized boolean isEmpty() {
+        return whole.isEmpty() && unproven.isEmpty();
+    }
+
     Path path() {
         return path;
     }
