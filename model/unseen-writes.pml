@@ -1,6 +1,7 @@
 /*
  * How a copy bounds the age of the acknowledged writes that it lacks, also while nothing is published (P3).
- * It follows UnseenWrites, LogWatch, LogScan, AcknowledgedWrites and WriterLog.acknowledge. copies.pml has the proofs of checkpoints.
+ * It follows UnseenWrites, LogWatch, LogScan, AcknowledgedWrites, HeldWrites and WriterLog.acknowledge.
+ * copies.pml has the proofs of checkpoints.
  *
  * Time has one step, at any point of a run, so a moment is early or late. A copy that claims to be current as of a late
  * moment must have each write that was acknowledged early. The refresh interval only shifts both, and is left out.
@@ -25,14 +26,14 @@ byte slot[SLOTS + 1], checkpoint, logStart, logEnd = OPEN;
 bool headSealed;
 
 /* The writer. */
-byte stored, confirmed, acknowledged;
+byte stored, confirmed, released, acknowledged;    /* the slots from released up to confirmed are held */
 
 /* The copy. Each write that was acknowledged before knownAsOf is in a slot below nextSlot. */
 byte applied, nextSlot, needed;    /* needed: the last position that may have been acknowledged early */
 bool knownAsOf, proofLate;
 
 /* What an outside observer knows. */
-byte owed, lastOwnRecord;
+byte owed, lastOwnRecord, ownRecords;    /* a bit for each position */
 
 #define learn(position, ackedLate) needed = ((ackedLate) -> needed : max(needed, position))
 
@@ -43,15 +44,16 @@ active proctype Writer() {
   :: atomic {
        stored < SLOTS && slot[stored] == FREE;
        if
-       :: slot[stored] = OURS; lastOwnRecord = stored + 1
+       :: slot[stored] = OURS; lastOwnRecord = stored + 1; ownRecords = ownRecords | (1 << lastOwnRecord)
        :: slot[stored] = OTHERS
        fi;
        stored++
      }
-  :: atomic {
-       confirmed < stored; confirmed++;
+  :: atomic { confirmed < stored -> confirmed++ }
+  :: atomic {    /* at any time, even once it is deposed, or cleanup has deleted the slot */
+       released < confirmed; released++;
        if
-       :: slot[confirmed - 1] == OURS -> acknowledged = confirmed; owed = (late -> owed : max(owed, confirmed))
+       :: ownRecords & (1 << released) -> acknowledged = released; owed = (late -> owed : max(owed, released))
        :: else
        fi
      }
@@ -81,8 +83,10 @@ active proctype Watch() {
        published = checkpoint; last = acknowledged; ackedLate = owed <= checkpoint;
 #ifdef BREAK_STORED_SLOTS_SKIPPED
        slots = stored
-#else
+#elif defined(BREAK_HELD_SLOTS_SKIPPED)
        slots = confirmed
+#else
+       slots = released
 #endif
      }
      atomic {

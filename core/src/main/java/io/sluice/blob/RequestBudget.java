@@ -83,6 +83,11 @@ public final class RequestBudget {
         return pressure.level(fibers.millis()) > 0;
     }
 
+    /** Whether it has refused more than one burst lately. S3 refuses a request of any client now and then. */
+    public boolean isThrottled() {
+        return pressure.level(fibers.millis()) > 1;
+    }
+
     /** Unlike {@link #underPressure}, it counts keys that seem to be throttled by themselves, as all do under a very low cap. */
     public boolean wasRefusedLately() {
         return givingWay.wasRefusedLately();

@@ -19,7 +19,8 @@ public interface PrimaryLink {
     default void requirePublishing() {}
 
     /**
-     * Completes once the record and all before it are in the remote log. Call it in the order of applying.
+     * Completes once the record and all before it are in the remote log, and it may be acknowledged. While the store
+     * throttles, that can wait some seconds for its checkpoint. Call it in the order of applying.
      *
      * @param maxSeqNo the shard's highest sequence number, with this record's writes
      */
@@ -27,6 +28,11 @@ public interface PrimaryLink {
 
     /** Completes once all records so far are stored, and the log was unsealed at some instant after this call. */
     CompletableFuture<Void> confirm();
+
+    /** As {@link #confirm}, and every {@link #append} so far has completed. An answer that acknowledges earlier writes needs this. */
+    default CompletableFuture<Void> confirmWrites() {
+        return confirm();
+    }
 
     /**
      * Completes once every copy that may serve has the operation.

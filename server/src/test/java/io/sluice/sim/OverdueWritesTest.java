@@ -9,6 +9,7 @@ import io.sluice.json.TimeValues;
 import io.sluice.replication.follow.Copy;
 import io.sluice.replication.message.Messages;
 import io.sluice.shard.Freshness;
+import io.sluice.shard.PrimaryLink;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -243,6 +244,93 @@ final class OverdueWritesTest {
         world.runFor(60_000);
 
         assertThat(reads).hasValue(0);
+    }
+
+    @Test
+    void underThrottlingAWriteIsAcknowledgedWithItsCheckpoint() {
+        throttleTheWriter();
+        long published = status(writer, BUSY).latest().number();
+        CompletableFuture<Void> write = send(BUSY);
+
+        assertThat(world.runUntil(write::isDone, 6_000)).isTrue();
+        assertThat(write).isCompleted();
+        world.runFor(20);
+        assertThat(status(writer, BUSY).latest().number()).isGreaterThan(published);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-1, 5_000})
+    void noWriteWaitsForARefreshThatIsFarOff(long interval) {
+        setRefreshMillis(IDLE, interval);
+        throttleTheWriter();
+        CompletableFuture<Void> held = sendAndHold();
+        CompletableFuture<Void> write = send(IDLE);
+
+        assertThat(world.runUntil(write::isDone, 6_000)).isTrue();
+        assertThat(write).isCompleted();
+        assertThat(held).isNotDone();
+    }
+
+    @Test
+    void aHeldWriteCountsOnceItIsAcknowledgedThoughItsWriterDiesAtOnce() {
+        throttleTheWriter();
+        CompletableFuture<Void> write = sendAndHold();
+        assertThat(world.runUntil(write::isDone, 9_000)).isTrue();
+        assertThat(write).isCompleted();
+        writer.run().fibers.kill();
+
+        assertAnswerUntil(world.now() + 11_001, List.of(IDLE, RARE));
+        runningNodes().forEach(node -> assertThat(serves(node, BUSY)).isFalse());
+    }
+
+    @Test
+    void aRetryOfAHeldWriteWaitsWithItAndAGetDoesNot() {
+        throttleTheWriter();
+        CompletableFuture<Void> write = sendAndHold();
+        PrimaryLink link = writer.run().primaries.get(BUSY).link();
+        CompletableFuture<Void> retry = link.confirmWrites();
+
+        assertThat(world.runUntil(link.confirm()::isDone, 6_000)).isTrue();
+        assertThat(retry).isNotDone();
+        world.runUntil(write::isDone, 9_000);
+        assertThat(retry).isCompleted();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHeldWriteSucceedsWhenItsTermEnds(boolean deposed) {
+        throttleTheWriter();
+        CompletableFuture<Void> write = sendAndHold();
+        if (deposed) assign(successor, promises.history(BUSY).ownerTerm);
+        else writer.run().primaries.get(BUSY).link().fail(new IOException("the disk is full"));
+        world.runUntil(write::isDone, 9_000);
+
+        assertThat(write).isCompleted();
+    }
+
+    /** Every third PUT gets a 503 from now on, while a shard that is never due keeps the log busy. */
+    private void throttleTheWriter() {
+        AtomicInteger puts = new AtomicInteger();
+        writer.storeFaults().throttled = _ -> puts.incrementAndGet() % 3 == 0;
+        ModelPrimary rare = writer.run().primaries.get(RARE);
+        world.every(100, () -> {
+            if (rare.serving() && writer.run().fibers.responsive()) clients.write(RARE, rare);
+        });
+        world.runFor(10_000);
+    }
+
+    /** Returns a write that is in the log, and that the writer cannot publish. */
+    private CompletableFuture<Void> sendAndHold() {
+        failUploads(writer);
+        CompletableFuture<Void> write = send(BUSY);
+        assertThat(world.runUntil(writer.run().primaries.get(BUSY).link().confirm()::isDone, 6_000))
+                .isTrue();
+        assertThat(write).isNotDone();
+        return write;
+    }
+
+    private CompletableFuture<Void> send(ShardId shard) {
+        return clients.write(shard, writer.run().primaries.get(shard));
     }
 
     private AtomicInteger countReadsOfTheLog() {

@@ -41,6 +41,8 @@ public final class SimStore implements BlobStore {
 
         /** The keys whose PUTs always fail. */
         public Predicate<String> unwritable = _ -> false;
+        /** The keys whose PUTs get a 503. */
+        Predicate<String> throttled = _ -> false;
         /** The keys whose PUTs are taken in and never answered. */
         Predicate<String> unanswered = _ -> false;
         /** The keys whose PUTs are taken in a byte at a time. */
@@ -111,6 +113,7 @@ public final class SimStore implements BlobStore {
     private CompletableFuture<String> putAtOnce(String key, Body body, Condition condition) {
         return upload(body, bytes -> {
             if (faults.unwritable.test(key)) throw SimBucket.failure(Kind.UNKNOWN, key);
+            if (faults.throttled.test(key)) throw SimBucket.failure(Kind.THROTTLED, key);
             return bucket.put(key, bytes, condition);
         });
     }

@@ -9,7 +9,7 @@ import java.util.List;
  * What a writer had acknowledged at one instant. It holds whether or not the writer was deposed by then, and says nothing of later
  * terms.
  *
- * @param slots no record in a later slot of its log had been acknowledged
+ * @param slots every record in so many slots of its log had been acknowledged, so a copy need not read them
  * @param shards those for which it has published a checkpoint, and which it still holds
  */
 public record Acknowledged(@Tag(1) long slots, @Tag(2) List<Shard> shards) {

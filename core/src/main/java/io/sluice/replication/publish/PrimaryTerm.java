@@ -4,6 +4,7 @@ import io.sluice.blob.Priority;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Head;
+import io.sluice.format.Manifest;
 import io.sluice.format.Owner;
 import io.sluice.format.Pin;
 import io.sluice.history.ChapterRoom;
@@ -38,6 +39,9 @@ public final class PrimaryTerm {
 
     private static final long CHORES_EVERY_MILLIS = 1_000;
 
+    /** A write waits for no refresh that is further off than this. */
+    private static final long LONGEST_AWAITED_REFRESH_MILLIS = 2_000;
+
     private final NodeContext node;
     private final Writer writer;
     private final ShardId shard;
@@ -51,6 +55,7 @@ public final class PrimaryTerm {
     private final HistoryKeeper history;
     private final UnpublishedRecords unpublished;
     private final AcknowledgedWrites acknowledged = new AcknowledgedWrites();
+    private final HeldWrites held;
     private final PublishTimes publishTimes = new PublishTimes();
     private final HandOverPreparation preparation = new HandOverPreparation();
 
@@ -81,6 +86,7 @@ public final class PrimaryTerm {
         this.visibility = new Visibility(node, shard, trackedCopies);
         this.wake = new Signal(node.fibers());
         this.unpublished = new UnpublishedRecords(writer.log(), shard);
+        this.held = new HeldWrites(node.fibers());
         this.rounds = new PublishWaiters(node.fibers(), wake);
         this.history = new HistoryKeeper(node, writer, this, shard, term);
     }
@@ -162,6 +168,7 @@ public final class PrimaryTerm {
             rounds.onFinalCheckpoint();
         } finally {
             over = true;
+            held.releaseAll();
             rounds.end();
             history.onPrimaryTermEnded();
             if (capture != null) capture.release();
@@ -212,10 +219,34 @@ public final class PrimaryTerm {
     CompletableFuture<Void> append(byte[] record, long maxSeqNo) {
         long interval = refreshMillis();
         long dueAfter = Freshness.dueAfterMillis(node.host().refreshIntervalMillis(shard));
-        Runnable onAcknowledged = () -> acknowledged.onAcknowledged(maxSeqNo, Moment.now(node.fibers()), dueAfter);
-        CompletableFuture<Void> stored = history.recent().append(record, node.now() + interval, onAcknowledged);
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        CompletableFuture<Void> stored =
+                history.recent().append(record, node.now() + interval, slot -> onConfirmed(slot, maxSeqNo, dueAfter, released));
         promisedMillis.accumulateAndGet(interval, Math::min);
-        return stored;
+        return stored.thenCompose(_ -> released);
+    }
+
+    /** A record is durable. It is acknowledged now, or with its checkpoint if the store is throttling this node. */
+    private void onConfirmed(long slot, long maxSeqNo, long dueAfterMillis, CompletableFuture<Void> released) {
+        Runnable acknowledge = () -> {
+            acknowledged.onAcknowledged(maxSeqNo, Moment.now(node.fibers()), dueAfterMillis);
+            released.complete(null);
+        };
+        if (dueAfterMillis <= LONGEST_AWAITED_REFRESH_MILLIS && node.bucket().budget().isThrottled() && running() && !isPublished(maxSeqNo)) {
+            held.hold(slot, maxSeqNo, acknowledge);
+        } else {
+            held.releaseAll();
+            acknowledge.run();
+        }
+    }
+
+    HeldWrites held() {
+        return held;
+    }
+
+    private boolean isPublished(long seqNo) {
+        Checkpoints.Staged last = checkpoints.published();
+        return last != null && last.manifest().maxSeqNo() >= seqNo;
     }
 
     /** Null until its first checkpoint is published, before which it takes no write. */
@@ -269,11 +300,7 @@ public final class PrimaryTerm {
     }
 
     void awaitVisible(long seqNo, boolean publishNow) {
-        BooleanSupplier published = () -> {
-            Checkpoints.Staged last = checkpoints.published();
-            return last != null && last.manifest().maxSeqNo() >= seqNo;
-        };
-        if (!rounds.await(published, publishNow))
+        if (!rounds.await(() -> isPublished(seqNo), publishNow))
             throw new DeposedException("the primary of " + shard + " changed before its refresh");
         node.fibers().await(visibility.everywhere());
     }
@@ -331,10 +358,12 @@ public final class PrimaryTerm {
         if (!entry.checkpoint().id().isAfter(status().published())) return;
         if (checkpoints.stagedBytes() > node.packBytes()) preparation.onLargeCheckpoint(node.now());
         checkpoints.onPublished(writer.id());
-        acknowledged.onPublished(Objects.requireNonNull(checkpoints.published()).manifest());
+        Manifest manifest = Objects.requireNonNull(checkpoints.published()).manifest();
+        acknowledged.onPublished(manifest);
         publishTimes.onPublished(node.now());
         unpublished.onCapturePublished();
         visibility.onPublished(entry.checkpoint().id());
+        held.onPublished(manifest.maxSeqNo());
     }
 
     /** The shard's index is broken. Any thread may call it. */

@@ -37,6 +37,11 @@ record PrimaryTermLink(Fibers fibers, Writer writer, PrimaryTerm primaryTerm) im
     }
 
     @Override
+    public CompletableFuture<Void> confirmWrites() {
+        return confirm().thenCompose(_ -> primaryTerm.held().allAcknowledged());
+    }
+
+    @Override
     public CompletableFuture<Void> awaitVisible(long seqNo, boolean publishNow) {
         return fibers.run(() -> primaryTerm.awaitVisible(seqNo, publishNow));
     }

@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,13 +59,13 @@ final class RecentRecords {
     }
 
     /** As {@link WriterLog#append}. */
-    synchronized CompletableFuture<Void> append(byte[] payload, long dueAt, Runnable onAcknowledged) {
-        if (!recording) return log.append(new LogSlot.Item(shard, term, payload), dueAt, onAcknowledged);
+    synchronized CompletableFuture<Void> append(byte[] payload, long dueAt, LongConsumer onConfirmed) {
+        if (!recording) return log.append(new LogSlot.Item(shard, term, payload), dueAt, onConfirmed);
         var record =
                 new LogSlot.Item(shard, term, payload, Math.max(1, node.fibers().wallMillis()));
         highestStamp = Math.max(highestStamp, record.stampMillis());
         if (firstSlot == NO_SLOT) firstSlot = log.confirmedSlots();
-        last = log.append(record, dueAt, onAcknowledged);
+        last = log.append(record, dueAt, onConfirmed);
         if (writersBytes.get() + payload.length > roomBytes) {
             lacksBelow = log.usedSlots();
         } else {

@@ -231,8 +231,12 @@ public final class Writer {
     }
 
     public Acknowledged acknowledged() {
+        // A copy skips the slots below this, so it must stop at a write that may be acknowledged later.
+        long slots = primaryTerms.values().stream()
+                .mapToLong(primaryTerm -> primaryTerm.held().firstSlot())
+                .reduce(log.confirmedSlots(), Math::min);
         return new Acknowledged(
-                log.confirmedSlots(),
+                slots,
                 primaryTerms.values().stream()
                         .map(PrimaryTerm::acknowledged)
                         .filter(Objects::nonNull)

@@ -29,6 +29,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +73,7 @@ final class WriterLog {
     private static final class Slot {
         final long number;
         final List<LogSlot.Item> items = new ArrayList<>();
-        final List<Runnable> onAcknowledged = new ArrayList<>();
+        final List<LongConsumer> onConfirmed = new ArrayList<>();
         final CompletableFuture<Void> confirmed = new CompletableFuture<>();
         long bytes;
         boolean needed;
@@ -133,15 +134,15 @@ final class WriterLog {
         this.length = new LogLength(node.logBytes());
     }
 
-    /** @param onAcknowledged runs on a fiber, in the step that counts the record's slot as confirmed, and before any caller is told */
-    synchronized CompletableFuture<Void> append(LogSlot.Item item, long dueAt, Runnable onAcknowledged) {
+    /** @param onConfirmed is given the record's slot on a fiber, in the step that counts it as confirmed, and before any caller is told */
+    synchronized CompletableFuture<Void> append(LogSlot.Item item, long dueAt, LongConsumer onConfirmed) {
         byte[] payload = item.payload();
         if (!ended) {
             if (length.hasRoom()) lastHadRoomAt = node.now();
             if (open.bytes > 0 && open.bytes + payload.length > length.fullSlotBytes()) closeSlot();
             marks.putIfAbsent(item.shard(), new Mark(open.number, length.appendedBytes(), dueAt));
             open.items.add(item);
-            open.onAcknowledged.add(onAcknowledged);
+            open.onConfirmed.add(onConfirmed);
             open.bytes += payload.length;
             if (length.onAppended(payload.length)) onGrown.run();
         }
@@ -382,7 +383,7 @@ final class WriterLog {
                 if (ended) return;
                 confirmedSlots = done.nextNumber();
             }
-            done.onAcknowledged.forEach(Runnable::run);
+            done.onConfirmed.forEach(listener -> listener.accept(done.number));
             done.confirmed.complete(null);
         }
     }

@@ -202,14 +202,14 @@ final class PrimaryShard implements Primary {
         if (!isActive()) return Turn.answered(new ShardReply.NotHere());
         JobStep step = request.step();
         if (step != null && !step.advances(ledger.tallyOf(step)))
-            return new Turn.Answered(after(link.confirm(), new ShardReply.Tallied(ledger.tallyOf(step))));
+            return new Turn.Answered(after(link.confirmWrites(), new ShardReply.Tallied(ledger.tallyOf(step))));
         CopyStep copy = request.addressing().copy();
         if (copy != null && ledger.hasLaterCopies(copy))
             return Turn.answered(new ShardReply.Refused("the shard has later copies"));
         List<Outcome> earlier = ledger.receipts().find(request.stamp());
         if (earlier != null)
             return new Turn.Answered(
-                    after(link.confirm(), Reads.withSources(request.operations(), earlier, documents)));
+                    after(link.confirmWrites(), Reads.withSources(request.operations(), earlier, documents)));
         if (ledger.receipts().isFinished(request.stamp())) {
             return Turn.answered(new ShardReply.Unknown("the batch came after its receipt was dropped"));
         }
@@ -410,7 +410,7 @@ final class PrimaryShard implements Primary {
             counts.add(batch.outcomes());
             JobTally tally = tallyAfter(request, batch.outcomes());
             // An earlier attempt still on its way must find a receipt, or a "conflict" could be applied after all.
-            if (batch.written().isEmpty() && !inDoubt && tally == null) return link.confirm();
+            if (batch.written().isEmpty() && !inDoubt && tally == null) return link.confirmWrites();
             byte[] receipt = BatchOutcomes.receipt(tally == null ? batch.outcomes() : List.of());
             LogRecord record = new LogRecord(
                     ledger.lastRecord() + 1, definition, request.stamp(), receipt, batch.written(), tally);

@@ -16,7 +16,6 @@ final class Figures {
      * @param freshnessMillis the p99 of the worst minute
      * @param lagMillis the furthest that a healthy replica was seen behind
      * @param refusals how often a healthy replica was seen refusing searches. Each is looked at twice a second.
-     * @param overdueRefusals those of them in which it had the latest checkpoint in time, and lacked only acknowledged writes
      */
     record Step(
             double seconds,
@@ -29,7 +28,6 @@ final class Figures {
             long worstFreshnessMillis,
             long lagMillis,
             long refusals,
-            long overdueRefusals,
             long refusedWrites,
             long writeGapMillis) {}
 
@@ -45,7 +43,6 @@ final class Figures {
         long bytes;
         long lagMillis;
         long refusals;
-        long overdueRefusals;
         long refusedWrites;
         long writeGapMillis;
 
@@ -83,7 +80,6 @@ final class Figures {
     void onHealthyReplica(NodeStatus.CopyStatus copy) {
         tally.lagMillis = Math.max(tally.lagMillis, copy.lagMillis());
         if (!copy.serving()) tally.refusals++;
-        if (copy.awaitsPublishing()) tally.overdueRefusals++;
     }
 
     void onRefusedWrite() {
@@ -112,7 +108,6 @@ final class Figures {
                 worstMinute(tally.freshnessByMinute, 100),
                 tally.lagMillis,
                 tally.refusals,
-                tally.overdueRefusals,
                 tally.refusedWrites,
                 tally.writeGapMillis);
     }
