@@ -206,7 +206,6 @@ Each patch has the code of a design that was tried and not kept. Its entry says 
 - [shorter-wait-in-office.patch](patches/shorter-wait-in-office.patch), from [What a sale day still misses](sale-day.md)
 - [switch-publishes-early.patch](patches/switch-publishes-early.patch), from [Rebuilding a live index](rebuilding.md)
 - [vector-graph.patch](patches/vector-graph.patch), from [Lists and not a graph, for vectors](vector-structure.md)
-- [acknowledge-after-publishing.patch](patches/acknowledge-after-publishing.patch), from [The age of a write that was never published](unseen-writes.md)
 - [cache-gains-rig.patch](patches/cache-gains-rig.patch), from [What each cache gains](what-each-cache-gains.md)
 - [without-listings-cache.patch](patches/without-listings-cache.patch), from [What each cache gains](what-each-cache-gains.md)
 - [generated-head.patch](patches/generated-head.patch), from [Tagged fields for control records](tagged-fields.md)

@@ -41,7 +41,7 @@ Writes are told apart by sequence number. Our first sketch went by the head's st
 | A copy opens with no writer to ask, and finds records | Nothing can date them without comparing clocks. It reports 10,000 days. We first chose 100 years, which no search could accept, since durations are capped at 73 |
 | The planner hands primaries only to copies that serve | It is told whether a copy has the latest checkpoint. Otherwise a stalled primary could never be replaced by plan |
 
-`model/unseen-writes.pml` has one step of time and nine broken variants. With three slots and the question and the reading as two processes, it ran out of memory at 34 million states. With two slots and one process it has 1.4 million.
+`model/unseen-writes.pml` has one step of time and ten broken variants. With three slots and the question and the reading as two processes, it ran out of memory at 34 million states. With two slots and one process it has 2.9 million.
 
 ## What it costs
 
@@ -76,11 +76,45 @@ We guessed that the refreshes which a writer leaves out were the cause, and limi
 | A writer no longer spaces its writes for a starved copy, and stretches its log further | 14 of 16 | 14.6 | 8.4 |
 | A copy asks for room once a write is 5 s overdue | 5 of 24 | 9.9 | 5.3 |
 | A slot waits for a checkpoint that is on its way | 1 of 24 | 8.6 | 8.0 |
-| **That wait, for 4 s at most, and the limit of 2 s** | 9 of 72 | 8.9 | 8.0 |
-| Much the same, and [acknowledgments wait for their checkpoint](patches/acknowledge-after-publishing.patch) | 0 of 72 | 6.2 | 6.6 |
+| That wait, for 4 s at most, and the limit of 2 s | 9 of 72 | 8.9 | 8.0 |
 
-Prototypes of the chosen row had refusals in 2 of 48 and 3 of 72 seeds, so these counts are noisy. In the 72 seeds of the chosen one, 101 of 311,000 samples were refusals, against 214 of 104,000 with no change.
+We first stopped at the last row, and let `GrowthTest` allow a few refusals. That was wrong: the test stood for the promise that writers give way so that searches go on. It allows none again.
 
-The last row works best there, but only if it begins at the first sign of throttling. Every write to a mildly throttled store would then wait for a refresh, to spare a few seconds of refusals in a cluster that is far below its documented need. So we left it.
+### Acknowledgments wait for their checkpoint
 
-At 9 requests a second, half the need, nothing is refused. At 3, where the release refused 0.16% of the samples and answered up to 22 s late, 6.9% are refused.
+A write's time runs from its acknowledgment. So while the store throttles a node, its writer acknowledges a write only once a checkpoint has it, and fetching has the 11 s to itself (`HeldWrites`). The question was when to begin:
+
+| Writes are held | Seeds with a refusal | Worst freshness: mean, s |
+|---|---|---|
+| Never | 8 of 96 | 8.8 |
+| Once the log's interval has stretched | 4 of 200 | 6.4 |
+| The same, and slots do not wait for checkpoints | 3 of 96 | 7.6 |
+| The same as the second, and refreshes are put off without limit | 2 of 96 | 6.5 |
+| Also once a fifth of recent requests were refused | 3 of 104 | 6.3 |
+| From the first 503 | 1 of 104 | 5.0 |
+| **From the second burst of 503s** | 0 of 200 | 5.4 |
+
+The rule was chosen on those 200 seeds. Of 100 new ones, none had a refusal. Of the four seeds in the second row, two refused 11 s after the cap fell, so for writes from before the holding began. In the other two a proof lapsed, which holding does not address. Holding from the first 503 would delay writes after each stray refusal.
+
+We expected to delete the two earlier measures. The second row had no refusal in its first 96 seeds, and without either measure it had some. Without the slots' wait, four times as many writes also got a 429. So both stay.
+
+| Case | Decision |
+|---|---|
+| A copy skips the slots that the writer has answered for, and the writer acknowledges a held write and dies | The answer stops at the first slot with a held write. `BREAK_HELD_SLOTS_SKIPPED` shows the miss |
+| A retry finds its receipt, or an update changes nothing | That answer acknowledges the held write, so it waits too. A get does not |
+| The checkpoint is stuck | The write is acknowledged after 8 s, and then counts as any other |
+| The term ends | Held writes are acknowledged, since the log has them |
+| The refresh interval is over 2 s, or -1 | Nothing is held |
+| The throttling ends | The shard's next write or checkpoint releases all |
+
+With bulks added to the traffic, 24 seeds have 103,680 samples. The p99 is that of the worse minute, as a mean of the seeds:
+
+| Cap | Refusals before | After | Acknowledgment p99 before, s | After |
+|---|---|---|---|---|
+| Half the need | 0 | 0 | 2.6 | 3.1 |
+| A quarter | 54, in 4 seeds | 0 | 8.7 | 8.9 |
+| A sixth | 5,823, in all seeds | 308, in 18 seeds | 17.1 | 18.9 |
+
+Writes that got a 429 rose from 538 to 836 at a quarter, and from 96,000 to 114,000 at a sixth. There the release refused 0.16% of the samples and answered up to 22 s late, and we refuse 0.3%.
+
+With no throttling the simulator's acknowledgments take exactly what they did. After a second in which nearly all requests are refused, the p99 of the next 4 s is 2.1 s, where it was 1.4, and it is normal from then on. After three such seconds it is 3.9 s for 3.5, then 1.1 s for 0.5, and as before after 8 s.

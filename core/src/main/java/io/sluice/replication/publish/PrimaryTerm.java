@@ -220,8 +220,8 @@ public final class PrimaryTerm {
         long interval = refreshMillis();
         long dueAfter = Freshness.dueAfterMillis(node.host().refreshIntervalMillis(shard));
         CompletableFuture<Void> released = new CompletableFuture<>();
-        CompletableFuture<Void> stored =
-                history.recent().append(record, node.now() + interval, slot -> onConfirmed(slot, maxSeqNo, dueAfter, released));
+        CompletableFuture<Void> stored = history.recent()
+                .append(record, node.now() + interval, slot -> onConfirmed(slot, maxSeqNo, dueAfter, released));
         promisedMillis.accumulateAndGet(interval, Math::min);
         return stored.thenCompose(_ -> released);
     }
@@ -232,7 +232,10 @@ public final class PrimaryTerm {
             acknowledged.onAcknowledged(maxSeqNo, Moment.now(node.fibers()), dueAfterMillis);
             released.complete(null);
         };
-        if (dueAfterMillis <= LONGEST_AWAITED_REFRESH_MILLIS && node.bucket().budget().isThrottled() && running() && !isPublished(maxSeqNo)) {
+        if (dueAfterMillis <= LONGEST_AWAITED_REFRESH_MILLIS
+                && node.bucket().budget().isThrottled()
+                && running()
+                && !isPublished(maxSeqNo)) {
             held.hold(slot, maxSeqNo, acknowledge);
         } else {
             held.releaseAll();
