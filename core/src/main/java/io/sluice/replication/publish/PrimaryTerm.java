@@ -42,6 +42,9 @@ public final class PrimaryTerm {
     /** A write waits for no refresh that is further off than this. */
     private static final long LONGEST_AWAITED_REFRESH_MILLIS = 2_000;
 
+    /** Writes that come this soon after the primary's start have waited for its takeover, and do not wait for a refresh too. */
+    private static final long BACKLOG_MILLIS = 1_000;
+
     private final NodeContext node;
     private final Writer writer;
     private final ShardId shard;
@@ -67,6 +70,7 @@ public final class PrimaryTerm {
     private volatile BooleanSupplier busy = () -> false;
     private Runnable tellPrimaryOfCheckpoint = () -> {};
     private long capturedAt;
+    private volatile long startedAt;
     private boolean releaseAsked;
     private boolean finalCapture;
     private boolean over;
@@ -158,6 +162,7 @@ public final class PrimaryTerm {
             publishChanges(primary);
             history.onFirstCheckpoint(
                     Objects.requireNonNull(checkpoints.published()).manifest());
+            startedAt = node.now();
             primary.start();
             enter(NodeStatus.PrimaryState.ACTIVE);
             while (!releaseAsked) serveOneRound(primary);
@@ -219,23 +224,21 @@ public final class PrimaryTerm {
     CompletableFuture<Void> append(byte[] record, long maxSeqNo) {
         long interval = refreshMillis();
         long dueAfter = Freshness.dueAfterMillis(node.host().refreshIntervalMillis(shard));
+        boolean mayHold = dueAfter <= LONGEST_AWAITED_REFRESH_MILLIS && node.now() - startedAt > BACKLOG_MILLIS;
         CompletableFuture<Void> released = new CompletableFuture<>();
+        Runnable acknowledge = () -> {
+            acknowledged.onAcknowledged(maxSeqNo, Moment.now(node.fibers()), dueAfter);
+            released.complete(null);
+        };
         CompletableFuture<Void> stored = history.recent()
-                .append(record, node.now() + interval, slot -> onConfirmed(slot, maxSeqNo, dueAfter, released));
+                .append(record, node.now() + interval, slot -> onConfirmed(slot, maxSeqNo, mayHold, acknowledge));
         promisedMillis.accumulateAndGet(interval, Math::min);
         return stored.thenCompose(_ -> released);
     }
 
     /** A record is durable. It is acknowledged now, or with its checkpoint if the store is throttling this node. */
-    private void onConfirmed(long slot, long maxSeqNo, long dueAfterMillis, CompletableFuture<Void> released) {
-        Runnable acknowledge = () -> {
-            acknowledged.onAcknowledged(maxSeqNo, Moment.now(node.fibers()), dueAfterMillis);
-            released.complete(null);
-        };
-        if (dueAfterMillis <= LONGEST_AWAITED_REFRESH_MILLIS
-                && node.bucket().budget().isThrottled()
-                && running()
-                && !isPublished(maxSeqNo)) {
+    private void onConfirmed(long slot, long maxSeqNo, boolean mayHold, Runnable acknowledge) {
+        if (mayHold && node.bucket().budget().isThrottled() && running() && !isPublished(maxSeqNo)) {
             held.hold(slot, maxSeqNo, acknowledge);
         } else {
             held.releaseAll();
