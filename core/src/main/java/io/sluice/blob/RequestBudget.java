@@ -83,9 +83,9 @@ public final class RequestBudget {
         return pressure.level(fibers.millis()) > 0;
     }
 
-    /** Whether it has refused more than one burst lately. S3 refuses a request of any client now and then. */
+    /** Whether it has refused three bursts of requests in quick succession. S3 refuses a request of any client now and then. */
     public boolean isThrottled() {
-        return pressure.level(fibers.millis()) > 1;
+        return pressure.level(fibers.millis()) > 2;
     }
 
     /** Unlike {@link #underPressure}, it counts keys that seem to be throttled by themselves, as all do under a very low cap. */
