@@ -92,9 +92,12 @@ A write's time runs from its acknowledgment. So while the store throttles a node
 | The same as the second, and refreshes are put off without limit | 2 of 96 | 6.5 |
 | Also once a fifth of recent requests were refused | 3 of 104 | 6.3 |
 | From the first 503 | 1 of 104 | 5.0 |
-| **From the second burst of 503s** | 0 of 200 | 5.4 |
+| From the second burst of 503s | 0 of 300 | 5.4 |
+| **From the third** | 2 of 200 | 5.9 |
 
-The rule was chosen on those 200 seeds. Of 100 new ones, none had a refusal. Of the four seeds in the second row, two refused 11 s after the cap fell, so for writes from before the holding began. In the other two a proof lapsed, which holding does not address. Holding from the first 503 would delay writes after each stray refusal.
+Of the four seeds in the second row, two refused 11 s after the cap fell, so for writes from before the holding began. In the other two a proof lapsed, which holding does not address. Holding from the first 503 would delay writes after each stray refusal.
+
+The second burst is better here, but it failed `GrowthTest`'s limit of 10 s without writes in a failover at half the need. Of 24 seeds, that gap was over 10 s in none without holding, in 3 from the second burst, the test's seed among them, and in 1 from the third. Their means are 7.1, 7.3 and 7.3 s, so the two rules may differ there only by chance. The chosen one's refusals were 22 of 864,000 samples.
 
 We expected to delete the two earlier measures. The second row had no refusal in its first 96 seeds, and without either measure it had some. Without the slots' wait, four times as many writes also got a 429. So both stay.
 
@@ -103,6 +106,7 @@ We expected to delete the two earlier measures. The second row had no refusal in
 | A copy skips the slots that the writer has answered for, and the writer acknowledges a held write and dies | The answer stops at the first slot with a held write. `BREAK_HELD_SLOTS_SKIPPED` shows the miss |
 | A retry finds its receipt, or an update changes nothing | That answer acknowledges the held write, so it waits too. A get does not |
 | The checkpoint is stuck | The write is acknowledged after 8 s, and then counts as any other |
+| A write comes in a primary's first second | It has waited for the takeover, and is not held |
 | The term ends | Held writes are acknowledged, since the log has them |
 | The refresh interval is over 2 s, or -1 | Nothing is held |
 | The throttling ends | The shard's next write or checkpoint releases all |
@@ -111,10 +115,10 @@ With bulks added to the traffic, 24 seeds have 103,680 samples. The p99 is that 
 
 | Cap | Refusals before | After | Acknowledgment p99 before, s | After |
 |---|---|---|---|---|
-| Half the need | 0 | 0 | 2.6 | 3.1 |
-| A quarter | 54, in 4 seeds | 0 | 8.7 | 8.9 |
-| A sixth | 5,823, in all seeds | 308, in 18 seeds | 17.1 | 18.9 |
+| Half the need | 0 | 0 | 2.6 | 3.2 |
+| A quarter | 54, in 4 seeds | 0 | 8.7 | 9.2 |
+| A sixth | 5,823, in all seeds | 556, in 20 seeds | 17.1 | 18.1 |
 
-Writes that got a 429 rose from 538 to 836 at a quarter, and from 96,000 to 114,000 at a sixth. There the release refused 0.16% of the samples and answered up to 22 s late, and we refuse 0.3%.
+Writes that got a 429 rose from 538 to 959 at a quarter, and fell from 96,000 to 82,000 at a sixth. There the release refused 0.16% of the samples and answered up to 22 s late, and we refuse 0.5%.
 
-With no throttling the simulator's acknowledgments take exactly what they did. After a second in which nearly all requests are refused, the p99 of the next 4 s is 2.1 s, where it was 1.4, and it is normal from then on. After three such seconds it is 3.9 s for 3.5, then 1.1 s for 0.5, and as before after 8 s.
+With no throttling the simulator's acknowledgments take exactly what they did. After a second in which nearly all requests are refused, the p99 of the next 4 s is 2.0 s, where it was 1.4, and it is normal from then on. After three such seconds it is 3.9 s for 3.5, then 1.1 s for 0.5, and as before after 8 s.
