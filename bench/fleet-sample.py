@@ -28,13 +28,13 @@ def name_and_ticks(folder):
     return name, sum(map(int, rest.split()[11:13]))
 
 
-def packets():
-    """In and out together, for each device: a tunnel's packets pass through several."""
-    lines = (
-        line.replace(":", " ").split()
-        for line in read("/proc/net/dev").splitlines()[2:]
-    )
-    totals = {f"packets_{words[0]}": int(words[2]) + int(words[10]) for words in lines}
+def traffic():
+    """Packets and kilobytes, in and out together, for each device: a tunnel's packets pass through several."""
+    totals = {}
+    for line in read("/proc/net/dev").splitlines()[2:]:
+        device, *words = line.replace(":", " ").split()
+        totals[f"packets_{device}"] = int(words[1]) + int(words[9])
+        totals[f"kb_{device}"] = (int(words[0]) + int(words[8])) // 1024
     return {device: total for device, total in totals.items() if total}
 
 
@@ -47,7 +47,7 @@ def machine_totals():
     stat, memory = table("/proc/stat"), table("/proc/vmstat")
     user, nice, system, _, iowait, irq, softirq, steal = map(int, stat["cpu"][:8])
     tcp = tcp_figures()
-    return packets() | {
+    return traffic() | {
         "busy": user + nice + system + irq + softirq,
         "kernel": system + irq + softirq,
         "steal": steal,

@@ -65,7 +65,7 @@ final class ArchitectureTest {
             entry("launch", "security"),
             entry("client", "launch security"),
             entry("tool", "blob catalog client format history launch roll runtime security shard snapshot"),
-            entry("bench", "blob client launch security write"),
+            entry("bench", "blob client launch runtime security write"),
             // The checker must not share a mistake with what it checks.
             entry("check", "launch security"));
 

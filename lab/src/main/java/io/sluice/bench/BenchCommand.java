@@ -37,6 +37,7 @@ import picocli.CommandLine.Option;
             SaleDayCommand.class,
             MergeCommand.class,
             PhasesCommand.class,
+            TraceCommand.class,
             FullLoadCommand.class,
             StalledLoadCommand.class
         })

@@ -114,6 +114,7 @@ final class Period {
                 .put("send_to", options.destination.name().toLowerCase(Locale.ROOT))
                 .put("bursts", String.join(" ", options.bursts))
                 .put("hot_shard", String.join(" ", options.hotShardBursts))
+                .put("catalog_bursts", String.join(" ", options.catalogBursts))
                 .put("force_merge_at", options.forceMergeSecond)
                 .put("parts", options.part().count());
         return meter.finish(settings);
@@ -171,6 +172,14 @@ final class Period {
         if (catalog > 0) {
             SearchStream stream = stream(SearchStream.Mix.CATALOG);
             pacers.add(pacer(loop, share * catalog, due -> track(lane.send(stream.next(), due, meter))));
+        }
+        for (String burst : options.catalogBursts) {
+            SearchStream stream = stream(SearchStream.Mix.CATALOG);
+            Pacer steady = pacer(
+                    loop,
+                    share * options.catalogSearches(rates.searches),
+                    due -> track(lane.send(stream.next(), due, meter)));
+            pacers.add(steady.extra(Burst.parse(burst), 1, windowStartNanos, steady.action()));
         }
         if (options.aimedSearches > 0) {
             SearchStream stream = stream(SearchStream.Mix.STANDARD);

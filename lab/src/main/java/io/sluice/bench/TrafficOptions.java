@@ -146,6 +146,12 @@ final class TrafficOptions {
     List<String> hotShardBursts = new ArrayList<>();
 
     @Option(
+            names = "--catalog-burst",
+            paramLabel = "5x@60+30",
+            description = "The same, for the whole-catalog searches.")
+    List<String> catalogBursts = new ArrayList<>();
+
+    @Option(
             names = "--force-merge-at",
             paramLabel = "SECOND",
             description = "Merge every shard to one segment at this second of the window.")
@@ -182,7 +188,8 @@ final class TrafficOptions {
                 forceMergeSecond == null || (forceMergeSecond >= 0 && forceMergeSecond < duration.toSeconds()),
                 "--force-merge-at must be a second within --duration");
         require(
-                Stream.concat(bursts.stream(), hotShardBursts.stream())
+                Stream.of(bursts, hotShardBursts, catalogBursts)
+                        .flatMap(List::stream)
                         .map(Burst::parse)
                         .allMatch(burst -> burst.startSecond() < duration.toSeconds()),
                 "a burst must start within --duration");
@@ -198,6 +205,11 @@ final class TrafficOptions {
                 "--catalog-searches must be from 0.5% of --searches to 10,000,000");
         mix();
         assortment();
+    }
+
+    /** All of them, with what {@code --catalog-searches} adds. */
+    double catalogSearches(double searchesPerSecond) {
+        return CATALOG_SHARE * searchesPerSecond + addedCatalogSearches(searchesPerSecond);
     }
 
     /** What {@code --catalog-searches} adds to the standard mix at that rate. */

@@ -10,6 +10,7 @@ import io.sluice.format.StoredFile;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.Trace;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
 import java.io.UncheckedIOException;
@@ -152,10 +153,12 @@ final class CheckpointLoader {
             fetch(missing, priority, wanted);
             fetchedWhenDone = 0;
         }
+        long fetchedAt = node.now();
         node.fibers().perform(() -> {
             node.host().requireMapping(shard, manifest.mappingVersion());
             storage.serve(manifest.id(), manifest.commitPoint());
         });
+        Trace.OPEN.tookMillis(node.now() - fetchedAt);
         drop(slices.headMap(manifest.id(), true));
     }
 

@@ -14,6 +14,7 @@ import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Changes;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
+import io.sluice.runtime.Trace;
 import io.sluice.shard.Crowding;
 import io.sluice.shard.Freshness;
 import io.sluice.shard.ShardStorage;
@@ -329,7 +330,9 @@ public final class Copy {
         current.load(manifest, promoting || proofs.serving(), () -> open);
         boolean wasServing = proofs.serving();
         applied = manifest;
-        boolean wasLate = lag.millis(node.now()) >= NOTICED_LAG_MILLIS;
+        long lagMillis = lag.millis(node.now());
+        Trace.APPLY.tookMillis(lagMillis);
+        boolean wasLate = lagMillis >= NOTICED_LAG_MILLIS;
         lag.onApplied(manifest.id());
         failures = 0;
         unseen.onApplied(manifest.id(), manifest.maxSeqNo());

@@ -6,6 +6,7 @@ import io.sluice.format.Extent;
 import io.sluice.format.Pointer;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.Trace;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -53,15 +54,21 @@ final class SliceFetcher {
         }
     }
 
+    private byte[] read(Extent range, BooleanSupplier wanted) {
+        long sentAt = node.now();
+        byte[] bytes = node.bucket()
+                .requests(Priority.URGENT, wanted)
+                .hedged(hedging)
+                .read(range.key(), range.offset(), Math.toIntExact(range.length()));
+        Trace.PACK_GET.tookMillis(node.now() - sentAt);
+        return bytes;
+    }
+
     private void fetch(Extent range, List<Want> wants) {
         BooleanSupplier wanted =
                 () -> wants.stream().anyMatch(want -> want.copy().hasSlice(want.pointer()));
         memory.force(range.length());
-        CompletableFuture<byte[]> bytes = node.fibers()
-                .supply(() -> node.bucket()
-                        .requests(Priority.URGENT, wanted)
-                        .hedged(hedging)
-                        .read(range.key(), range.offset(), Math.toIntExact(range.length())));
+        CompletableFuture<byte[]> bytes = node.fibers().supply(() -> read(range, wanted));
         List<Slice> slices = wants.stream()
                 .map(want -> new Slice(want.pointer(), range, bytes, new CompletableFuture<>()))
                 .toList();

@@ -6,6 +6,7 @@ import io.sluice.format.Keys;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Signal;
+import io.sluice.runtime.Trace;
 import io.sluice.shard.CommitPoint;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -125,11 +126,14 @@ final class Packer {
         lane.batchesUnderWay++;
         phases.onPacked(packs.stream().mapToDouble(SharedPack::length).sum() / packBytes, node.now());
         uploading.add(firstPack);
+        long sentAt = node.now();
+        Trace.PACK_WAIT.tookMillis(sentAt - lane.readySince);
         writer.startFiber(() -> {
             node.fibers()
                     .awaitAll(packs.stream()
                             .map(pack -> node.fibers().run(() -> pack.upload(requests)))
                             .toList());
+            Trace.PACK_PUT.tookMillis(node.now() - sentAt);
             packs.forEach(SharedPack::stage);
             uploading.remove(firstPack);
             lane.batchesUnderWay--;

@@ -14,6 +14,7 @@ import io.sluice.replication.message.Acknowledged;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Moment;
 import io.sluice.runtime.Signal;
+import io.sluice.runtime.Trace;
 import io.sluice.shard.DeposedException;
 import io.sluice.shard.Freshness;
 import io.sluice.shard.Primary;
@@ -276,6 +277,7 @@ public final class PrimaryTerm {
         checkpoints.merges().onCaptureBegins();
         PinnedCapture previous = capture;
         capture = new PinnedCapture(node.fibers(), node.fibers().call(primary::capture));
+        Trace.FLUSH.tookMillis(node.now() - capturedAt);
         if (previous != null) previous.release();
         // A history is made from the log, so no write may outlast a crash in a checkpoint alone. And the head that
         // releases

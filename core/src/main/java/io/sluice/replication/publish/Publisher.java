@@ -15,6 +15,7 @@ import io.sluice.runtime.Changes;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
 import io.sluice.runtime.Signal;
+import io.sluice.runtime.Trace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -180,6 +181,7 @@ final class Publisher {
         }
         head = new Stored<>(next, won.etag());
         headAt = node.now();
+        Trace.HEAD_PUT.tookMillis(sentAt.ageMillis());
         receipts.onHeadStored();
         writer.log().onStartPublished(next.logStart());
         packsPublished = packsNamed;

@@ -17,6 +17,7 @@ import io.sluice.runtime.Changes;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Signal;
+import io.sluice.runtime.Trace;
 import io.sluice.shard.Admission;
 import io.sluice.shard.DeposedException;
 import java.util.ArrayDeque;
@@ -76,6 +77,8 @@ final class WriterLog {
         final List<LongConsumer> onConfirmed = new ArrayList<>();
         final CompletableFuture<Void> confirmed = new CompletableFuture<>();
         long bytes;
+        long neededAt;
+        long answeredAt;
         boolean needed;
         boolean stored;
 
@@ -151,7 +154,10 @@ final class WriterLog {
 
     /** The open slot's request is sent after this call, so its success shows that the log was still unsealed then. */
     synchronized CompletableFuture<Void> confirm() {
-        if (!open.needed) wake.raise();
+        if (!open.needed) {
+            open.neededAt = node.now();
+            wake.raise();
+        }
         open.needed = true;
         // A copy, so that one caller's timeout cannot complete the others' futures.
         return open.confirmed.copy();
@@ -350,11 +356,15 @@ final class WriterLog {
     }
 
     private void send(Slot slot) {
+        long sentAt = node.now();
+        Trace.LOG_WAIT.tookMillis(sentAt - slot.neededAt);
         try {
             slot.stored = slot.items.isEmpty() ? isHeadUnsealed(reads) : upload(slot);
         } catch (CancellationException _) {
             return;
         }
+        slot.answeredAt = node.now();
+        if (!slot.items.isEmpty()) Trace.LOG_PUT.tookMillis(slot.answeredAt - sentAt);
         if (!slot.stored) onSealed.accept(slot.items.isEmpty() ? "head" : "log");
         while (!uploading.isEmpty() && uploading.getFirst().stored) {
             Slot done = uploading.removeFirst();
@@ -383,6 +393,7 @@ final class WriterLog {
                 if (ended) return;
                 confirmedSlots = done.nextNumber();
             }
+            Trace.LOG_CONFIRM.tookMillis(node.now() - done.answeredAt);
             done.onConfirmed.forEach(listener -> listener.accept(done.number));
             done.confirmed.complete(null);
         }

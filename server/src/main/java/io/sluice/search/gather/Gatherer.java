@@ -5,6 +5,7 @@ import io.sluice.catalog.CatalogService;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.runtime.Moment;
+import io.sluice.runtime.Trace;
 import io.sluice.search.hit.Candidates;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
@@ -143,11 +144,18 @@ public final class Gatherer {
                 fullCounts = true;
                 query();
             } else {
+                if (Trace.isOn() && search.task().wide()) trace();
                 step(
                         FetchRound.run(search, merge(search, parts), peers, deadlineNanos),
                         result::complete,
                         this::startOver);
             }
+        }
+
+        private void trace() {
+            long queriedNanos = peers.now();
+            Trace.QUERY_PHASE.tookNanos(queriedNanos - startNanos);
+            result.thenRun(() -> Trace.MERGE_AND_FETCH.tookNanos(peers.now() - queriedNanos));
         }
 
         /** Whether a node stopped counting, though all together have not passed the limit. See {@link ResolvedSearch#countLimitFor}. */

@@ -5,6 +5,7 @@ import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.load.ExpectedWait;
 import io.sluice.runtime.Moment;
+import io.sluice.runtime.Trace;
 import io.sluice.search.gather.FanOut.Purpose;
 import io.sluice.search.gather.FanOut.Role;
 import io.sluice.search.gather.FanOut.Round;
@@ -110,6 +111,7 @@ final class NodeCall implements Peers.Listener {
         // Waiting for a token says nothing about other calls.
         if (!patient) peers.onSearchTook(search.task().wide(), now - sentNanos);
         pace.answered(now - sentNanos);
+        if (search.task().wide()) Trace.CALL.tookNanos(now - sentNanos, peer.name);
         answered(reply.answer(), query);
     }
 

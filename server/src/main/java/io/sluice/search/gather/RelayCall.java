@@ -4,6 +4,7 @@ import io.sluice.capacity.Cancellable;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.runtime.Moment;
+import io.sluice.runtime.Trace;
 import io.sluice.search.gather.FanOut.Purpose;
 import io.sluice.search.gather.FanOut.Round;
 import io.sluice.search.gather.Sections.Section;
@@ -44,7 +45,11 @@ final class RelayCall implements Peers.Listener {
         Cancellable.cancelWhenDone(result, reply);
         Cancellable.cancelWhenDone(purpose.until(), result);
         reply.thenApply(this::read).whenComplete((answered, failure) -> {
-            if (failure == null) round.pace().answered(peers.now() - sentNanos);
+            if (failure == null) {
+                long tookNanos = peers.now() - sentNanos;
+                round.pace().answered(tookNanos);
+                Trace.RELAY_CALL.tookNanos(tookNanos);
+            }
             if (result.isDone() || settled.getAndSet(true)) return;
             if (failure == null) answered.forEach(part -> fanOut.onAnswered(part, query));
             if (failure == null) askForRest(answered);

@@ -5,6 +5,7 @@ import io.sluice.load.Caller;
 import io.sluice.load.QueuedJob;
 import io.sluice.load.SearchJobKind;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.runtime.Trace;
 import io.sluice.search.count.IdleThreads;
 import io.sluice.search.lucene.CancellationCheck;
 import java.io.IOException;
@@ -41,6 +42,7 @@ final class SearchJob<T> extends QueuedJob {
     private final SearchThreads threads;
     private final SearchThreads.Work<T> work;
     private final Runnable cleanup;
+    private final long createdNanos = Trace.isOn() ? System.nanoTime() : 0;
     private volatile Signal signal = Signal.GO;
     private volatile @Nullable Thread thread;
     /** Negative until its thread has begun. */
@@ -99,6 +101,7 @@ final class SearchJob<T> extends QueuedJob {
     /** What follows from the result, such as writing a large answer, is still part of the job's turn. */
     private Runnable run() {
         startCpuNanos = THREADS.getCurrentThreadCpuTime();
+        long beganNanos = createdNanos == 0 ? 0 : System.nanoTime();
         Try attempt = new Try();
         try {
             result.complete(attempt.run());
@@ -107,7 +110,14 @@ final class SearchJob<T> extends QueuedJob {
             result.completeExceptionally(e);
         }
         cleanUp();
+        if (createdNanos != 0) trace(beganNanos);
         return () -> threads.queue().end(this);
+    }
+
+    private void trace(long beganNanos) {
+        Trace.SEARCH_QUEUE.tookNanos(beganNanos - createdNanos);
+        Trace.SEARCH_RUN.tookNanos(System.nanoTime() - beganNanos);
+        Trace.SEARCH_CPU.tookNanos(THREADS.getCurrentThreadCpuTime() - startCpuNanos);
     }
 
     private void startOver() {
