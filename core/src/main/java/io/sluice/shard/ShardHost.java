@@ -49,6 +49,9 @@ public interface ShardHost extends HistoryContext {
     /** The highest sequence number in a log record, or -1 if it wrote nothing. It does not block. */
     long maxSeqNoOf(byte[] record);
 
+    /** Asks the shard's primary to publish that write now. Nobody is told the outcome, and it does not block. */
+    default void hasten(ShardId shard, long seqNo) {}
+
     /** The index's refresh interval in milliseconds, or -1 for the longest allowed. It does not block. */
     long refreshIntervalMillis(ShardId shard);
 }

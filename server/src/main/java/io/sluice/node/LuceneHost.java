@@ -1,5 +1,6 @@
 package io.sluice.node;
 
+import io.sluice.write.route.WriteRouter;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
@@ -45,6 +46,8 @@ final class LuceneHost implements ShardHost {
 
     /** A file that went bad in one of these would come back bad from a folder that shares it. */
     private final Set<ShardId> damaged = ConcurrentHashMap.newKeySet();
+
+    private volatile @Nullable WriteRouter writes;
 
     LuceneHost(
             ShardDisk disk,
@@ -131,6 +134,18 @@ final class LuceneHost implements ShardHost {
     @Override
     public byte[] loadLogLengths() throws IOException {
         return disk.loadLogLengths();
+    }
+
+    /** The router is made after replication. */
+    void hastenWith(WriteRouter router) {
+        writes = router;
+    }
+
+    @Override
+    public void hasten(ShardId shard, long seqNo) {
+        IndexMetadata index = catalog.current().byUuid(shard.indexUuid());
+        WriteRouter router = writes;
+        if (index != null && router != null) router.hasten(index.name(), shard, seqNo);
     }
 
     @Override

@@ -231,6 +231,7 @@ final class Node {
         lag = new LagWatch(cluster, transport, new ProcessVitals(), searches.load()::isSearched);
         lag.start();
         WriteRouter writes = new WriteRouter(catalog, cluster, transport, Scheduler.system(), memory);
+        host.hastenWith(writes);
         Snapshots snapshots = new Snapshots(fibers, bucket, catalog, transport, cluster);
         staleness = new StalenessSetting(fibers, transport, cluster, disk.loadStaleness(), disk::saveStaleness);
         fibers.start(staleness::run);

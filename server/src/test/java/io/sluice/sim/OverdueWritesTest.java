@@ -1,5 +1,6 @@
 package io.sluice.sim;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.Layout;
@@ -141,6 +142,36 @@ final class OverdueWritesTest {
         world.runFor(12_000);
 
         nodes.forEach(node -> assertThat(serves(node, BUSY)).isFalse());
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"UPLOADS_FAIL_UNDER_AN_EARLIER_RELEASE", "WRITER_DIES", "WRITER_IS_PAUSED"})
+    void norDoesItIfTheWriterNeverToldOfThatWrite(Stall stall) {
+        network.refuseAction(ASKING);
+        failUploads(writer);
+        write(BUSY);
+        long dueAt = world.now() + 1_000;
+        begin(stall);
+        SHARDS.forEach(shard -> setRefreshMillis(shard, -1));
+
+        assertAnswerUntil(dueAt + Freshness.LIMIT_MILLIS + 1, List.of(IDLE, RARE));
+        runningNodes().forEach(node -> assertThat(serves(node, BUSY)).isFalse());
+        assertAnswerUntil(dueAt + 60_000, List.of(IDLE, RARE));
+    }
+
+    /** Shows a known issue: nothing that is stored says which interval the write had. */
+    @Test
+    void aCopyThatStartsAfterTheRaiseAndCannotAskTheWriterGoesByTheNewInterval() {
+        failUploads(writer);
+        write(BUSY);
+        writer.run().fibers.kill();
+        setRefreshMillis(BUSY, -1);
+
+        assertThatThrownBy(() -> {
+                    restart(replica);
+                    world.runFor(12_000);
+                })
+                .hasStackTraceContaining("P3");
     }
 
     @Test

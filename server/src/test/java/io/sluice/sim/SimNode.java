@@ -1,5 +1,10 @@
 package io.sluice.sim;
 
+import io.sluice.schema.Records;
+import io.sluice.cluster.Layout;
+import io.sluice.replication.message.Messages;
+import io.sluice.transport.Transport;
+import java.util.concurrent.CompletableFuture;
 import io.sluice.blob.Bucket;
 import io.sluice.cluster.FakeView;
 import io.sluice.cluster.NodeStatus;
@@ -26,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 final class SimNode implements Machine {
     /** What a run's nodes are configured with. The sizes are tiny, so that small files take the paths of large ones. */
     record Settings(long refreshMillis, long graceMillis, long packBytes, long partBytes, long logBytes) {}
+
+    /** Stands in for the router's request, which every release takes. */
+    private static final Transport.Action HASTEN = new Transport.Action("sim.hasten", Transport.Lane.CONTROL);
+
+    private record Hastened(ShardId shard, long seqNo) {}
 
     private final World world;
     private final String name;
@@ -175,6 +185,19 @@ final class SimNode implements Machine {
         Run() {
             context.bucket().budget().setShare(requestShare);
             fibers.start(replication::start);
+            context.transport().register(HASTEN, (_, request) -> {
+                Hastened write = Records.fromBytes(request, Hastened.class);
+                ModelPrimary primary = primaries.get(write.shard());
+                if (primary != null && primary.serving()) primary.link().awaitVisible(write.seqNo(), true);
+                return CompletableFuture.completedFuture(Messages.EMPTY);
+            });
+        }
+
+        @Override
+        public void hasten(ShardId shard, long seqNo) {
+            Layout.Assignment assignment = view.layout().shards().get(shard);
+            if (assignment != null && assignment.primary() != null)
+                context.transport().call(assignment.primary(), HASTEN, Records.toBytes(new Hastened(shard, seqNo)), Messages.TIMEOUT);
         }
 
         @Override

@@ -80,6 +80,10 @@ final class LogWatch {
         if (blind.isEmpty() || !scanning.add(writer)) return;
         try {
             new LogScan(node, writer, group).readFor(blind);
+            for (Copy copy : group) {
+                long doubted = copy.unseen().takeDoubted();
+                if (doubted >= 0) node.host().hasten(copy.shard(), doubted);
+            }
         } finally {
             scanning.remove(writer);
         }

@@ -42,6 +42,15 @@ final class UnseenWrites {
 
     private Moment knownAsOf;
 
+    /** The shortest interval since {@link #knownAsOf}, which a write that it does not know of may have been taken under. */
+    private long shortestMillis = Freshness.NEVER_DUE_MILLIS;
+
+    private long lastSeenMillis = Freshness.NEVER_DUE_MILLIS;
+    private Moment raisedBy;
+
+    /** The last write that it has read in the log and given a shorter interval than today's, or -1. */
+    private long doubtedSeqNo = -1;
+
     /** The slots that may hold acknowledged writes beyond {@link #known}, or null if there can be none. */
     private Owner.@Nullable LogRange unread;
 
@@ -52,6 +61,7 @@ final class UnseenWrites {
         this.longAgo = now.plus(-Freshness.UNKNOWN_AGE_MILLIS);
         this.refreshMillis = refreshMillis;
         this.knownAsOf = longAgo;
+        this.raisedBy = longAgo;
         this.currentAsOf = longAgo;
     }
 
@@ -71,7 +81,7 @@ final class UnseenWrites {
     void review(Moment proven) {
         if (applied.checkpoint().term() > term()) return;
         long interval = refreshMillis.getAsLong();
-        Moment bound = unread == null ? proven : proven.orEarlier(knownAsOf.plus(interval));
+        Moment bound = unread == null ? proven : proven.orEarlier(knownAsOf.plus(shortestInterval()));
         for (Pending writes : pending)
             bound = bound.orEarlier(writes.acknowledgedAfter().plus(Math.min(writes.refreshMillis(), interval)));
         // It never falls, so writes that a lowered interval makes due at once still get their time to be published.
@@ -95,12 +105,13 @@ final class UnseenWrites {
         if (newTerm) {
             pending.clear();
             known = new Position(checkpoint, -1);
-            add(longAgo, refreshMillis.getAsLong());
+            add(longAgo, shortestInterval());
+            doubtedSeqNo = -1;
             // The term took no write while an earlier term's checkpoint was the latest.
             knownAsOf = proven != null && applied.checkpoint().term() < term() ? proven : longAgo;
             setUnread(log);
         } else if (checkpoint.term() == term() && unread != null) {
-            if (log == null || log.from() > unread.from()) learn(checkpoint, -1, knownAsOf, refreshMillis.getAsLong());
+            if (log == null || log.from() > unread.from()) learn(checkpoint, -1, knownAsOf, shortestInterval());
             setUnread(log == null ? null : overlap(unread, log));
         }
         return newTerm;
@@ -113,7 +124,7 @@ final class UnseenWrites {
     /** Takes the writer's answer to a question that was sent at {@code askedAt}. */
     void onAnswer(Acknowledged.Shard answer, long slots, Moment askedAt) {
         if (answer.published().term() != term()) return;
-        learn(answer.published(), -1, knownAsOf, refreshMillis.getAsLong());
+        learn(answer.published(), -1, knownAsOf, shortestInterval());
         Moment firstUnpublished = askedAt.plus(-answer.ageMillis());
         learn(answer.published(), answer.maxSeqNo(), knownAsOf.orYounger(firstUnpublished), answer.refreshMillis());
         // Only the writer knows how old a write is that this copy first met in the log, and which interval it had.
@@ -127,7 +138,9 @@ final class UnseenWrites {
     /** The next unread slot has been read, and has the term's writes up to {@code maxSeqNo}, or none if that is -1. */
     void onSlot(long maxSeqNo) {
         if (unread == null) return;
-        learn(known.checkpoint(), maxSeqNo, knownAsOf, refreshMillis.getAsLong());
+        long interval = shortestInterval();
+        if (interval < lastSeenMillis && maxSeqNo > Math.max(known.seqNo(), applied.seqNo())) doubtedSeqNo = maxSeqNo;
+        learn(known.checkpoint(), maxSeqNo, knownAsOf, interval);
         setUnread(unread.startingAt(unread.from() + 1));
     }
 
@@ -137,6 +150,16 @@ final class UnseenWrites {
         if (unread == null || unread.to() != OPEN) return;
         knownAsOf = knownAsOf.orYounger(readAt);
         if (sealed) unread = null;
+    }
+
+    /**
+     * A record does not say which interval it had, so one from just after a raise counts as one from before. Its primary may be in no
+     * hurry, and must be asked to publish it. Returns the last such write since the previous call, or -1.
+     */
+    long takeDoubted() {
+        long doubted = doubtedSeqNo;
+        doubtedSeqNo = -1;
+        return doubted;
     }
 
     long term() {
@@ -149,13 +172,25 @@ final class UnseenWrites {
 
     /**
      * For how long a write that it does not know of may have been due, or 0 if knowing more would not help. That is so while it lacks a
-     * write that is not published.
+     * write that is not published, and that falls due no later.
      */
     long blindForMillis() {
-        boolean awaitsPublishing = lacks(known) && !known.checkpoint().isAfter(applied.checkpoint());
+        long interval = shortestInterval();
+        boolean awaitsPublishing = lacks(known)
+                && !known.checkpoint().isAfter(applied.checkpoint())
+                && pending.stream().anyMatch(writes -> Math.min(writes.refreshMillis(), lastSeenMillis) <= interval);
         return unread == null || awaitsPublishing
                 ? 0
-                : knownAsOf.plus(refreshMillis.getAsLong()).ageMillis();
+                : knownAsOf.plus(interval).ageMillis();
+    }
+
+    /** A raised interval counts only once it knows of all the writes from before it heard of that. */
+    private long shortestInterval() {
+        long interval = refreshMillis.getAsLong();
+        if (interval > lastSeenMillis) raisedBy = Moment.now(longAgo.clock());
+        lastSeenMillis = interval;
+        shortestMillis = knownAsOf.millis() >= raisedBy.millis() ? interval : Math.min(shortestMillis, interval);
+        return shortestMillis;
     }
 
     private void setUnread(Owner.@Nullable LogRange log) {

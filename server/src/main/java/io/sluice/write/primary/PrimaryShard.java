@@ -447,6 +447,7 @@ final class PrimaryShard implements Primary {
         try {
             if (index == null || index.definition().damage() != null || !isActive()) return;
             documents.tick();
+            if (changed()) space.publishIfFull(link, maxSeqNo);
             writeLoad.tick();
             Catalog catalog = host.mappings().forWrites();
             ledger.markers().hold(catalog == null || catalog.rebuildFrom(index.uuid()) != null);

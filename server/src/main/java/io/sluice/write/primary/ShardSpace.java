@@ -1,5 +1,8 @@
 package io.sluice.write.primary;
 
+import io.sluice.shard.Crowding;
+import io.sluice.shard.PrimaryLink;
+import java.util.concurrent.CompletableFuture;
 import io.sluice.error.SluiceException;
 import io.sluice.index.LuceneStorage;
 import io.sluice.index.ShardView;
@@ -25,6 +28,7 @@ final class ShardSpace {
     private final Deque<Added> unpublished = new ArrayDeque<>();
 
     private long unpublishedDocs;
+    private CompletableFuture<?> publishing = CompletableFuture.completedFuture(null);
 
     ShardSpace(LuceneStorage storage, ShardWriter writer) {
         this.storage = storage;
@@ -41,6 +45,16 @@ final class ShardSpace {
             long afterReplay = served.reader().maxDoc() + unpublishedDocs;
             return new Claim(ofCopies, Math.max(afterReplay, writer.docsInShard()));
         }
+    }
+
+    /**
+     * A delete frees room only after a checkpoint has flushed it, and another has replaced its segment by the merged one. A full shard
+     * does not wait a long refresh interval for each. Call it every few seconds while something is unpublished.
+     */
+    void publishIfFull(PrimaryLink link, long maxSeqNo) {
+        boolean full = storage.headroom().pressure() == Crowding.FULL
+                || DocumentLimit.pressureAt(writer.docsInShard()) == Crowding.FULL;
+        if (full && publishing.isDone()) publishing = link.awaitVisible(maxSeqNo, true);
     }
 
     static SluiceException refusalFor(DiskHeadroom.Shortage shortage) {

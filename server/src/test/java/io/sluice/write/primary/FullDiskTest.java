@@ -201,6 +201,26 @@ class FullDiskTest {
         assertThat(tryWrite(1)).isTrue();
     }
 
+    /** Under a long refresh interval, each step of that would otherwise wait for 30 s. */
+    @Test
+    void aFullShardHasItsDeletesAndTheirMergesPublishedUnasked() throws IOException {
+        while (tryWrite(20)) publishWithMerges();
+        rig.write(IntStream.range(0, written)
+                .filter(id -> id % 7 == 0)
+                .mapToObj(id -> delete("" + id, WriteCondition.NONE))
+                .toArray(Operation[]::new));
+        rig.link.visible.complete(null);
+
+        eventually(() -> {
+            rig.link.awaited.clear();
+            resources.headroom().measure();
+            rig.pass(0);
+            if (!rig.link.awaited.isEmpty())
+                rig.storage.keepOnly(rig.publish().files().stream().map(IndexFile::name).collect(Collectors.toSet()));
+            assertThat(tryWrite(20)).isTrue();
+        });
+    }
+
     @Test
     void aPrimaryThatEndsGivesItsRoomBack() throws IOException {
         while (tryWrite(20)) assertThat(written).isLessThan(5_000);
