@@ -39,6 +39,8 @@ The controller also has to leave the reserve when it places a copy. Otherwise re
 
 Deletes alone freed nothing. Lucene's tiers wait until a fifth is deleted, and then plan merges of many segments, which do not fit. `ReclaimingMergePolicy` rewrites one segment at a time, the most deleted first. It starts at a tenth deleted once health warns, and at a fiftieth once the shard is full, so it uploads at most 49 bytes for each one that it frees.
 
+Under `refresh_interval: -1` that was far too slow. One checkpoint must flush the deletes and another must replace the rewritten segment, and each waited 30 s. A disk with room for one rewrite pays that wait for every segment. So a full shard with anything unpublished asks for a checkpoint every 5 s. We did not wait for a refused write to ask, since a user may delete first and look at health.
+
 ## The limit on documents
 
 Counting the drafts was not enough. A merge that has finished lowers Lucene's count at once, but a successor starts from the last checkpoint, which still has the old segments. So the primary counts that checkpoint's documents and all that it has added since. The last hundredth of the limit is left for documents that a batch or a replay indexes twice.

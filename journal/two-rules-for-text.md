@@ -61,7 +61,7 @@ The main code is about 100 lines shorter. We had hoped for more, but the two rea
 
 - More texts miss themselves than in 0.3.0 (the table). OpenSearch misses each of those too. Nearly all have a stop word with a synonym, or a `synonym` filter, or `shingle`, `unique` or `flatten_graph` after synonyms that only the search analyzer has.
 - Lucene's own wrong hits are back, since rule 2 asks for them. With French stop words, `USB-C cable` finds USB-A cables in OpenSearch too: the dropped `c` makes the whole word's path the dead one. Only `word_delimiter_graph` before `synonym_graph` is spared, as OpenSearch refuses it.
-- OpenSearch's ordered spans close the gap of a stop word beside a synonym, so such a phrase has hits that lack the gap. `aTextFindsNoOtherText` judges by Lucene's phrases, which keep it, and so rejects three of 240 seeds under `plain stop`. The test is right, and this is a known issue. One more seed, under `plain`, trips an assertion in Lucene's `SpanScorer` that a span's end never decreases. With assertions off, as on a node, it has no wrong hit.
+- OpenSearch's ordered spans close the gap of a stop word beside a synonym, so such a phrase has hits that lack the gap. `aTextFindsNoOtherText` judges by Lucene's phrases, which keep it, and so rejects three of 240 seeds under `plain stop`. The test is right, and [rule 2 has since given way](last-gaps-in-text.md). One more seed, under `plain`, trips an assertion in Lucene's `SpanScorer` that a span's end never decreases. With assertions off, as on a node, it has no wrong hit.
 - Where the two readings differ, both run. The time was not measured. A text that no filter cuts gets the same query as before.
 
 ## Wrong guesses

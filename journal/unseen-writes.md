@@ -43,6 +43,19 @@ Writes are told apart by sequence number. Our first sketch went by the head's st
 
 `model/unseen-writes.pml` has one step of time and ten broken variants. With three slots and the question and the reading as two processes, it ran out of memory at 34 million states. With two slots and one process it has 2.9 million.
 
+### A raise that the writer never reports
+
+We suspected that raising the interval beside a stuck writer of 0.5.0 could hide a write. It could, and beside a dead or paused writer of this release too. A copy that got no answer gave today's interval to the writes that it had not heard of, and under -1 it did not even read the log. The simulator's judge caught all three within 3 s (`OverdueWritesTest`).
+
+| Way | Against it |
+|---|---|
+| Read the interval from the record's definition | The interval is not in the definition, and changing it makes no new version |
+| Put the interval into each record | Only level 3 may store it, and the old writer is the case |
+| Keep the shortest interval until the log is read to its end | That reading also meets writes from just after the raise, which a healthy writer keeps for 30 s. Its copies would refuse for 19 s |
+| **The same, and ask the primary to publish what was read** | Chosen. Every release takes that request. A healthy writer clears the doubt at once, and a stuck one cannot |
+
+Writes of the first seconds after a raise may so become visible early, but only to the cost of one checkpoint, and only while the writer does not answer questions. A copy that starts after the raise never knew the old interval. That stays a known issue, which an interval in each record would end at level 3.
+
 ## What it costs
 
 In the simulator of requests, with 12 nodes and 16 shards, three seeds each:

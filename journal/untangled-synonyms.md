@@ -33,7 +33,7 @@ A phrase may not begin or end inside a document's synonym, or `apple tv` would f
 ## Wrong guesses
 
 - *A wide slop always names the candidates.* `unique` drops a word's second occurrence, so a phrase that repeats a word found none. Chains with several steps that move words now ask only that a document has the words.
-- *The same work mends `match`.* It does on the query's side. But `match` turns a synonym of several words into a phrase, which a tangled index can still miss. Reading sources for the commonest query seemed too dear, so that stays open.
+- *The same work mends `match`.* It does on the query's side. But `match` turns a synonym of several words into a phrase, which a tangled index can still miss. Reading sources for the commonest query seemed too dear, so that stayed open until [the last gaps](last-gaps-in-text.md).
 
 ## What it costs
 
@@ -46,4 +46,4 @@ One run on busy cores, of counts over 20,000 texts of 12 words from a vocabulary
 
 The cost grows with the documents that nearly have the phrase. On a shard of millions that may be seconds, which we did not measure. Moving the synonyms to the search analyzer ends it.
 
-Fields that are indexed without synonyms read no source. Also open: `cjk_bigram` after synonyms has no untangled form, and shingles without unigrams leave no words to ask for. `known-issues/tangled-synonyms-miss.py` shows the latter, and the `match`.
+Fields that are indexed without synonyms read no source. `cjk_bigram` and shingles without unigrams needed [another way](last-gaps-in-text.md).

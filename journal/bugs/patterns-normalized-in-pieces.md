@@ -19,8 +19,8 @@ That exception was too wide at first. With punctuation turned into spaces and th
 comparison with the release showed it. Now only a space that the pattern spells out is required. A regular expression whose only operators are `.` and `.*` is tried in the same ways,
 as a union. Joining variants of any expression's text could have made a malformed one valid.
 
-**Still open.** Other regular expressions' `.*` is not tried as nothing, nor is a star inside a pattern. And no one guard is right for a filter that depends on the character beside a run:
-ICU's title case makes `New Y?Rk` of `new y?rk`, since the guard is no letter. Both are a known issue.
+**Left open then.** Other regular expressions' `.*` was not tried as nothing. And no one guard is right for a filter that depends on the character beside a run:
+ICU's title case makes `New Y?Rk` of `new y?rk`, since the guard is no letter. Both are [mended](../last-gaps-in-text.md#patterns). A star inside a pattern is still not tried as nothing.
 
 **Cost.** A prefix is normalized twice and a wildcard up to four times. `?` still stands for one character of the term, so `stra?e` misses a `straße` that was folded to `strasse`.
 

@@ -4,6 +4,7 @@ import static io.sluice.compare.Dice.clause;
 import static io.sluice.compare.Dice.json;
 import static io.sluice.compare.Dice.object;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.mapping.Schema;
@@ -25,6 +26,7 @@ class NormalizedPatternsTest {
             {'alphanumeric':{'type':'pattern_replace','pattern':'[^a-zA-Z0-9]','replacement':''},
              'dashless':{'type':'pattern_replace','pattern':'-','replacement':''},
              'zeros':{'type':'pattern_replace','pattern':'^0+','replacement':''},
+             'sound':{'type':'pattern_replace','pattern':'ph','replacement':'f'},
              'once':{'type':'pattern_replace','pattern':'aa','replacement':'a'},
              'spaced':{'type':'pattern_replace','pattern':'[.+]','replacement':' '},
              'title':{'type':'icu_transform','id':'Any-Title'},
@@ -160,6 +162,14 @@ class NormalizedPatternsTest {
             spaced trim;        regexp;   \\(.\\|\\..*; (a|.,(a|. b,(a,(a|b;             (a|.,(a|. b
             elision;            regexp;   .*l'avion.*;   l'avion,de l'avion,un avion;      l'avion,de l'avion
             once;               query_string; k:aaaa?;   aaaab,ab;                         aaaab
+            title;              wildcard; new y?rk;      new york,new y-rk,new yrk;        new york,new y-rk
+            title;              wildcard; *ork;          new york,an ork,new yard;         new york,an ork
+            title;              regexp;   new y.rk;      new york,new y-rk,new yrk;        new york,new y-rk
+            title;              regexp;   [a-z]+ y[^o]rk; new yark,new york,4 yark;        new yark
+            spaced trim;        regexp;   [A-Z]+ Inc\\..*; ACME Inc.,ACME Inc. US,ACME Inca; ACME Inc.,ACME Inc. US
+            spaced trim;        regexp;   (A Inc\\.|B)|C\\+\\+; A Inc.,B,C++,A Inca;       A Inc.,B,C++
+            spaced trim;        regexp;   [a-z]*\\.NET( \\d)?; .NET,asp.NET 8,interNET;    .NET,asp.NET 8
+            zeros;              regexp;   (007|x)\\d?;   007,0071,17;                      007,0071
             """)
     void filtersThatLookAtNeighboursSeeTheWholePattern(
             String filters, String type, String pattern, String written, String expected) throws IOException {
@@ -168,18 +178,20 @@ class NormalizedPatternsTest {
         assertThat(found(index(filters, values), values, query)).containsExactly(expected.split(",", -1));
     }
 
-    /** Shows a known issue: each pattern should find its value, as the whole value does. */
+    @Test
+    void aPatternWithTooManyFormsIsRefused() {
+        MemoryIndex index = index("title", List.of("new york"));
+        assertThatThrownBy(() -> index.search(clause("wildcard", "k", "?a".repeat(7))))
+                .hasMessageContaining("too many forms");
+    }
+
+    /** Shows a known issue: the term no longer says which characters were replaced, and a wildcard stands for those of the term. */
     @ParameterizedTest
-    @CsvSource(delimiter = ';', textBlock = """
-            title;       wildcard; new y?rk;        new york
-            title;       regexp;   new y.rk;        new york
-            spaced trim; regexp;   [A-Z]+ Inc\\..*; ACME Inc.
-            """)
-    void aPatternMissesItsValueIfAFilterDependsOnWhatAWildcardStandsFor(
-            String filters, String type, String pattern, String value) throws IOException {
-        List<String> values = List.of(value);
-        MemoryIndex index = index(filters, values);
-        assertThat(found(index, values, clause("term", "k", value))).containsExactly(value);
+    @CsvSource({"wildcard, p?one", "wildcard, *hone", "regexp, p.one"})
+    void aPatternMissesItsValueIfAWildcardCutsWhatAFilterReplaces(String type, String pattern) throws IOException {
+        List<String> values = List.of("phone");
+        MemoryIndex index = index("sound", values);
+        assertThat(found(index, values, clause("wildcard", "k", "ph?ne"))).isEqualTo(values);
         assertThat(found(index, values, clause(type, "k", pattern))).isEmpty();
     }
 }

@@ -171,7 +171,7 @@ class QueryCompilerTest {
 
     /** OpenSearch closes the gap after a synonym, and finds only the last title for the third phrase. */
     @ParameterizedTest
-    @CsvSource({"map of ny, d0 d1", "map ny, d2", "ny of the map, d3 d4", "new york of the map, d3 d4", "ny map, d4"})
+    @CsvSource({"map of ny, d0 d1", "map ny, d2", "ny of the map, d3", "new york of the map, d3", "ny map, d4"})
     void aPhraseWithSynonymsKeepsTheGapsOfItsStopWords(String phrase, String ids) throws IOException {
         Schema schema = Schema.of(json("""
                 {'analysis': {'filter': {'same': {'type': 'synonym_graph', 'synonyms': ['ny, new york']}},

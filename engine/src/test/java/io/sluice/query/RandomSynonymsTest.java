@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.MappedText;
+import io.sluice.query.clause.FurtherReading;
 import io.sluice.query.clause.Queries;
+import io.sluice.query.text.UntangledPhraseQuery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
@@ -32,7 +35,6 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.util.QueryBuilder;
 import org.apache.lucene.util.graph.GraphTokenStreamFiniteStrings;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,6 +53,9 @@ class RandomSynonymsTest {
 
     /** It neither starts nor ends with a stop word. */
     private static final String WHOLE = "\\w\\w(.*\\w\\w|\\w*)";
+
+    /** It has a stop word between two others. */
+    private static final String GAPPED = ".*\\w\\w (\\w )+\\w\\w.*";
 
     private static final List<String> PHRASES = List.of(
             "{'match_phrase': {'title': '%s'}}",
@@ -73,6 +78,7 @@ class RandomSynonymsTest {
             var draw = new Draw(seed);
             List<Part> parts = draw.parts(1 + draw.random.nextInt(4));
             List<String> readings = readings(parts, !filters.equals("lowercase"));
+            List<String> cut = readings(parts, (form, part) -> hasAWord(form) || isWhole(form, part));
             MemoryIndex index = draw.index(
                     filters,
                     "same " + filters,
@@ -80,19 +86,22 @@ class RandomSynonymsTest {
             for (String query : List.of(PHRASE, PREFIX, SLOPPY, ALL_WORDS)) {
                 // Lucene lets no two forms of repeated words share a position, unless it is given each form by itself.
                 boolean exact = !query.equals(SLOPPY) || !filters.matches(".*(edges|kstem).*");
-                Set<String> expected = new HashSet<>();
-                for (String reading : readings)
-                    expected.addAll(index.search(json(query.formatted(reading, "default")))
-                            .keySet());
+                Set<String> expected = hitsOfAny(index, query, readings);
                 var lucene = new LuceneReading(draw.searching("same " + filters), false, "title");
                 try {
-                    expected.addAll(hits(
+                    Set<String> ofLucene = new HashSet<>(hits(
                             index,
                             query.equals(ALL_WORDS)
                                     ? lucene.words(text(parts), Occur.MUST)
                                     : query.equals(PREFIX)
                                             ? lucene.phrasePrefix(text(parts))
                                             : lucene.phrase(text(parts), query.equals(SLOPPY) ? 2 : 0)));
+                    // Lucene's hit counts only if it has room for the stop words of some form.
+                    if (!query.equals(ALL_WORDS)
+                            && !filters.equals("lowercase")
+                            && cut.stream().anyMatch(form -> form.matches(GAPPED)))
+                        ofLucene.retainAll(hitsOfAny(index, query, cut));
+                    expected.addAll(ofLucene);
                 } catch (IndexSearcher.TooManyClauses _) {
                     exact = false;
                 }
@@ -203,12 +212,8 @@ class RandomSynonymsTest {
                     Stream.concat(Stream.of(text), forms.stream()).map(form -> "shop " + form));
             String context = "with %s in [%s]".formatted(draw.rules, text);
             if (!forms.isEmpty()) {
-                // Synonyms at indexing can part the words of a synonym, which only a phrase query looks past.
-                List<String> queries = indexing.matches(".*(same|plain).*")
-                        ? PHRASES
-                        : Stream.concat(PHRASES.stream(), Stream.of(ALL_AS_PHRASES))
-                                .toList();
-                for (String query : queries)
+                for (String query : Stream.concat(PHRASES.stream(), Stream.of(ALL_AS_PHRASES))
+                        .toList())
                     assertThat(index.search(json(query.formatted(text))))
                             .as("%s %s", query, context)
                             .hasSize(1 + forms.size());
@@ -237,17 +242,19 @@ class RandomSynonymsTest {
                     .toList();
             MemoryIndex index = draw.index(indexing, searching, titles.stream());
             Query phrase = index.compile(json(PHRASES.getFirst().formatted(text(parts))));
-            for (Query untangled : WantedText.untangledPhrasesOf(phrase)) {
+            List<Query> readings =
+                    phrase instanceof DisjunctionMaxQuery any ? List.copyOf(any.getDisjuncts()) : List.of();
+            for (Query untangled : readings) {
+                if (!(untangled instanceof FurtherReading further && further.query() instanceof UntangledPhraseQuery))
+                    continue;
                 Map<String, Float> added = index.search(untangled);
                 Map<String, Float> others = new HashMap<>(index.search(phrase));
                 others.keySet().removeAll(added.keySet());
                 assertThat(others)
                         .isEqualTo(index.search(Queries.best(
-                                ((DisjunctionMaxQuery) phrase)
-                                        .getDisjuncts().stream()
-                                                .filter(reading -> WantedText.untangledPhrasesOf(reading)
-                                                        .isEmpty())
-                                                .toList(),
+                                readings.stream()
+                                        .filter(reading -> !reading.equals(untangled))
+                                        .toList(),
                                 0)));
                 // These filters give words further forms, of which the judge knows nothing.
                 if (indexing.matches(".*(other|kstem).*")) continue;
@@ -346,28 +353,26 @@ class RandomSynonymsTest {
         }
     }
 
-    /** Shows a known issue, which {@link #aTextFindsNoOtherText} also meets if it is given some hundreds of seeds. */
     @ParameterizedTest
-    @ValueSource(strings = {"same stop", "plain stop"})
-    void aPhraseClosesTheGapOfAStopWordAfterASynonymAsInOpenSearch(String searching) throws IOException {
-        var draw = new Draw(0, List.of(List.of("tee", "shirt t t")));
-        MemoryIndex index = draw.index("stop", searching, Stream.of("shirt t t oak", "shirt oak"));
-        assertThat(index.search(json(PHRASE.formatted("shirt t t oak", "default"))))
-                .containsOnlyKeys("d0");
-        assertThat(index.search(json(PHRASE.formatted("shirt t t oak", "default_search"))))
-                .containsOnlyKeys("d0", "d1");
-        assertThat(hits(index, new LuceneReading(draw.searching(searching), false, "title").phrase("shirt t t oak", 0)))
-                .contains("d1");
-    }
-
-    @Test
-    void aPhraseClosesTheGapOfAStopWordAheadOfASynonymToo() throws IOException {
-        var draw = new Draw(0, List.of(List.of("tv", "television set")));
-        MemoryIndex index = draw.index("stop", "stop same", Stream.of("stand a tv", "stand tv"));
-        assertThat(index.search(json(PHRASE.formatted("stand a tv", "default"))))
-                .containsOnlyKeys("d0");
-        assertThat(index.search(json(PHRASE.formatted("stand a tv", "default_search"))))
-                .containsOnlyKeys("d0", "d1");
+    @CsvSource(delimiter = ';', textBlock = """
+            stop       ; same stop  ; shirt t t oak ; shirt oak
+            stop       ; plain stop ; shirt t t oak ; shirt oak
+            stop       ; stop same  ; stand a tv    ; stand tv
+            stop       ; stop plain ; stand a tv    ; stand tv
+            stop       ; same stop  ; tv a stand    ; tv stand
+            stop same  ; stop same  ; stand a tv    ; stand tv
+            same stop  ; same stop  ; tv a stand    ; tv stand
+            split stop ; split stop ; wi-fi a stand ; wi-fi stand
+            """)
+    void aPhraseKeepsTheGapOfAStopWordBesideASynonym(String indexing, String searching, String text, String closed)
+            throws IOException {
+        var draw = new Draw(0, List.of(List.of("tee", "shirt t t"), List.of("tv", "television set")));
+        MemoryIndex index = draw.index(indexing, searching, Stream.of(text, closed));
+        for (String query : List.of(
+                PHRASES.getFirst(),
+                PHRASES.getLast(),
+                "{'multi_match': {'query': '%s', 'type': 'phrase', 'minimum_should_match': 1}}"))
+            assertThat(index.search(json(query.formatted(text)))).as(query).containsOnlyKeys("d0");
     }
 
     @ParameterizedTest
@@ -396,6 +401,13 @@ class RandomSynonymsTest {
                                 .keySet());
             }
         }
+    }
+
+    private static Set<String> hitsOfAny(MemoryIndex index, String query, List<String> texts) throws IOException {
+        Set<String> hits = new HashSet<>();
+        for (String text : texts)
+            hits.addAll(index.search(json(query.formatted(text, "default"))).keySet());
+        return hits;
     }
 
     private static Set<String> hits(MemoryIndex index, @Nullable Query query) {
@@ -460,11 +472,15 @@ class RandomSynonymsTest {
 
     /** A synonym that starts or ends with a stop word is no reading. Nor are the text's own stop words, if they have another form. */
     private static List<String> readings(List<Part> parts, boolean drops) {
+        return readings(parts, (form, part) -> !drops || isWhole(form, part));
+    }
+
+    private static List<String> readings(List<Part> parts, BiPredicate<String, Part> counts) {
         List<String> readings = List.of("");
         for (Part part : parts) {
             readings = readings.stream()
                     .flatMap(start -> part.forms().stream()
-                            .filter(form -> !drops || isWhole(form, part))
+                            .filter(form -> counts.test(form, part))
                             .map(form -> (start + " " + form).strip()))
                     .toList();
         }

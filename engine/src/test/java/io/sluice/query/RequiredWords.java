@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -75,6 +77,21 @@ final class RequiredWords {
 
     boolean hasAny() {
         return !required.isEmpty();
+    }
+
+    /**
+     * Whether a phrase may have found it only by closing a gap. Some form of the text loses a word, and the product spells out no form
+     * of the text.
+     */
+    boolean mayLackAGap(List<String> values) {
+        boolean losesAWord = shop.items.stream()
+                .flatMap(item -> item.forms().stream())
+                .flatMap(form -> Stream.of(form.split("[ -]", -1)))
+                .anyMatch(word -> tokens(alone, word).isEmpty());
+        String anyForm = shop.items.stream()
+                .map(item -> item.forms().stream().map(Pattern::quote).collect(Collectors.joining("|", "(", ")")))
+                .collect(Collectors.joining(" ", "(.* )?", "( .*)?"));
+        return losesAWord && values.stream().noneMatch(value -> value.matches(anyForm));
     }
 
     /** How many of the required items the product lacks in every form. */

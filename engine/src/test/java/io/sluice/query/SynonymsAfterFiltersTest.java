@@ -43,12 +43,12 @@ class SynonymsAfterFiltersTest {
             "media unit",
             "song");
 
-    /** In the first and third row, Lucene closes the gap ahead of a synonym, and finds only the last title. */
+    /** In the first and third row, Lucene closes the gap ahead of a synonym, and finds only "stand tv" and "cover sofa". */
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
-            stop                ; stop same       ; stand for tv                 ; stand for tv, stand for television set, stand tv
+            stop                ; stop same       ; stand for tv                 ; stand for tv, stand for television set
             stop                ; stop same       ; stand tv                     ; stand tv
-            stop                ; stop same       ; cover for the sofa           ; cover for the sofa, cover for a couch, cover sofa
+            stop                ; stop same       ; cover for the sofa           ; cover for the sofa, cover for a couch
             stop                ; stop same       ; united states of america map ; united states of america map, usa map
             stop                ; stop same       ; case for mobile              ; case for phone
             stop same           ; stop same       ; case for mobile              ; case for phone, case for mobile

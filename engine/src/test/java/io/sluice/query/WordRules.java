@@ -27,8 +27,8 @@ import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds each kind of text query to two rules, in one {@link RandomShop}. It finds all that OpenSearch does. Any other hit has each
- * required word in one of its forms.
+ * Holds each kind of text query to two rules, in one {@link RandomShop}. It finds all that OpenSearch does, unless that is a phrase
+ * without the gap of a stop word. Any other hit has each required word in one of its forms.
  */
 final class WordRules {
     /**
@@ -191,12 +191,15 @@ final class WordRules {
     /** What is wrong with the hits of a query. */
     List<String> breaches(Kind kind, Set<String> reference) throws IOException {
         Set<String> found = index.search(kind.query()).keySet();
+        boolean isPhrase = kind.query().toString().matches(".*(phrase(_prefix)?\"|\\\\\").*");
         List<String> breaches = new ArrayList<>();
         for (int n = 0; n < shop.products.size(); n++) {
             JsonNode product = shop.products.get(n);
             boolean hit = found.contains("d" + n);
             if (reference.contains("d" + n)
-                    ? !hit && !shop.splitsBeforeSynonyms()
+                    ? !hit
+                            && !shop.splitsBeforeSynonyms()
+                            && !(isPhrase && required.mayLackAGap(values(product, "title")))
                     : hit && !kind.allowed().test(product))
                 breaches.add("%s %s %s in %s".formatted(kind.query(), hit ? "wrongly finds" : "misses", product, shop));
         }

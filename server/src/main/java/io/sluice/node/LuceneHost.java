@@ -1,6 +1,5 @@
 package io.sluice.node;
 
-import io.sluice.write.route.WriteRouter;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
@@ -17,6 +16,7 @@ import io.sluice.shard.ShardHost;
 import io.sluice.shard.ShardStorage;
 import io.sluice.write.primary.Primaries;
 import io.sluice.write.primary.RecordSummaries;
+import io.sluice.write.route.WriteRouter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

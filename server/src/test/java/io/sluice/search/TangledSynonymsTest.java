@@ -1,10 +1,14 @@
 package io.sluice.search;
 
+import static io.sluice.compare.Dice.json;
 import static io.sluice.search.SearchRig.ids;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.index.IndexResources;
+import io.sluice.mapping.Schema;
 import io.sluice.write.FakeCatalog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Phrases on real shards, under filters that tangle synonyms of several words. */
+/** Phrases and matches on real shards, under filters that tangle synonyms of several words. */
 final class TangledSynonymsTest {
     private static final String MAPPINGS = """
             {"_source": {"excludes": ["secret"]}, "properties": {
@@ -30,7 +34,10 @@ final class TangledSynonymsTest {
         catalog.replaceSettings("""
                 {"analysis": {"filter": {
                    "same": {"type": "synonym_graph", "synonyms": ["ny, big apple, new york, new york city", "tv, television set"]},
-                   "plain": {"type": "synonym", "synonyms": ["ny, big apple, new york, new york city", "tv, television set"]}},
+                   "plain": {"type": "synonym", "synonyms": ["ny, big apple, new york, new york city", "tv, television set"]},
+                   "brands": {"type": "synonym_graph", "synonyms": ["ytv, york tv"]},
+                   "places": {"type": "synonym_graph", "synonyms": ["東京都, 首都", "北京 => 北平"]},
+                   "pairs": {"type": "shingle", "output_unigrams": false}},
                  "analyzer": {"default": {"tokenizer": "standard", "filter": ["%s"]},
                    "default_search": {"tokenizer": "standard", "filter": ["%s"]}}}}""".formatted(indexing.replace(" ", "\", \""), searching.replace(" ", "\", \"")));
         return new SearchRig(root, 2, new IndexResources(), catalog);
@@ -56,6 +63,11 @@ final class TangledSynonymsTest {
             stop               ; plain stop   ; tv in ny    ; television set in ny ; television set ny
             unique             ; same unique  ; ny tv       ; new york city tv     ; tv new york city
             shingle            ; same shingle ; new york tv ; ny tv                ; ny cheap tv
+            pairs              ; same pairs   ; new york tv ; ny tv                ; ny cheap tv
+            cjk_bigram         ; places cjk_bigram ; 首都大学 ; 東京都大学           ; 東京都の大学
+            same cjk_bigram    ; same cjk_bigram ; york tv  ; new york tv 大学      ; new york cheap tv
+            stop same          ; stop same    ; stand for tv ; stand for tv        ; stand tv
+            stop               ; stop same    ; stand for tv ; stand for tv        ; stand tv
             """)
     void aPhraseFindsAndMarksItsText(String indexing, String searching, String text, String right, String wrong)
             throws IOException {
@@ -76,6 +88,62 @@ final class TangledSynonymsTest {
                     "{'bool': {'filter': " + phrase("title", text) + "}}",
                     ", 'size': 0, 'aggs': {'all': {'missing': {'field': 'code'}}}");
             assertThat(counted.at("/aggregations/all/doc_count").asInt()).isOne();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            same flatten_graph ; brands            ; ytv oak         ; oak new york tv ; oak new york cheap tv
+            plain              ; brands stop       ; the ytv oak     ; oak new york tv ; new york tv
+            pairs              ; same pairs        ; old new york tv ; old ny tv       ; old ny lamp
+            cjk_bigram         ; places cjk_bigram ; 首都 大学        ; 大学と東京都      ; 京都の大学
+            cjk_bigram         ; places cjk_bigram ; 北京大学 tv      ; 北平大学 tv       ; 南京大学 tv
+            """)
+    void aMatchFindsAnotherFormOfItsWords(String indexing, String searching, String text, String right, String wrong)
+            throws IOException {
+        try (SearchRig rig = open(indexing, searching)) {
+            rig.load("{'title': '" + right + "'}", "{'title': '" + wrong + "'}");
+            for (String query : List.of(
+                    "{'match': {'title': {'query': '%s', 'operator': 'and'}}}",
+                    "{'match': {'title': {'query': '%s', 'minimum_should_match': '100%%'}}}",
+                    "{'multi_match': {'query': '%s', 'fields': ['title', 'all'], 'type': 'cross_fields', 'operator': 'and'}}",
+                    "{'query_string': {'query': '%s -code:x', 'fields': ['title'], 'minimum_should_match': '100%%'}}"))
+                assertThat(ids(search(rig, query.formatted(text), ", 'highlight': {'fields': {'title': {}}}")))
+                        .as(query)
+                        .containsExactly("0");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"default, 東京都, cjk_bigram", "own, tv, pairs"})
+    void onlyAnOldIndexMayJoinTheSynonymsOfItsDocuments(String analyzer, String word, String joining) {
+        String settings = """
+                {"corrected": "%%s", "analysis": {"filter": {"pairs": {"type": "shingle", "output_unigrams": false},
+                   "same": {"type": "synonym", "synonyms": ["%s, other"]}},
+                 "analyzer": {"%s": {"tokenizer": "standard", "filter": ["same", "%s"]}}}}""".formatted(word, analyzer, joining);
+        ObjectNode mappings = json("{'properties': {'title': {'type': 'text', 'analyzer': '" + analyzer + "'}}}");
+        assertThat(Schema.of(json(settings.formatted("0.4")), mappings).field("title"))
+                .isNotNull();
+        assertThatThrownBy(() -> Schema.of(json(settings.formatted("0.6")), mappings))
+                .hasMessageContainingAll("cannot index documents", "search_analyzer");
+    }
+
+    /** Shows a known issue of indices that are older than that rule. */
+    @Test
+    void suchAnIndexMissesAnotherForm() throws IOException {
+        try (SearchRig rig = open("same pairs", "same pairs")) {
+            rig.load("{'title': 'ny tv'}");
+            assertThat(find(rig, "title", "ny tv")).containsExactly("0");
+            assertThat(find(rig, "title", "new york tv")).isEmpty();
+        }
+    }
+
+    /** Shows a known issue: the index has the words side by side. */
+    @Test
+    void synonymsAtIndexingCloseTheGapOfAStopWordInADocument() throws IOException {
+        try (SearchRig rig = open("stop same", "stop same")) {
+            rig.load("{'title': 'stand for tv'}");
+            assertThat(find(rig, "title", "stand tv")).containsExactly("0");
         }
     }
 

@@ -1,7 +1,7 @@
 package io.sluice.sim;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;

@@ -1,22 +1,21 @@
 package io.sluice.sim;
 
-import io.sluice.schema.Records;
-import io.sluice.cluster.Layout;
-import io.sluice.replication.message.Messages;
-import io.sluice.transport.Transport;
-import java.util.concurrent.CompletableFuture;
 import io.sluice.blob.Bucket;
 import io.sluice.cluster.FakeView;
+import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.id.ShardId;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.replication.Replication;
+import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.schema.Records;
 import io.sluice.shard.CommitPoint;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.ShardHost;
 import io.sluice.shard.ShardStorage;
+import io.sluice.transport.Transport;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -197,7 +197,12 @@ final class SimNode implements Machine {
         public void hasten(ShardId shard, long seqNo) {
             Layout.Assignment assignment = view.layout().shards().get(shard);
             if (assignment != null && assignment.primary() != null)
-                context.transport().call(assignment.primary(), HASTEN, Records.toBytes(new Hastened(shard, seqNo)), Messages.TIMEOUT);
+                context.transport()
+                        .call(
+                                assignment.primary(),
+                                HASTEN,
+                                Records.toBytes(new Hastened(shard, seqNo)),
+                                Messages.TIMEOUT);
         }
 
         @Override

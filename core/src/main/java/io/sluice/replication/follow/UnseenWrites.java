@@ -179,9 +179,7 @@ final class UnseenWrites {
         boolean awaitsPublishing = lacks(known)
                 && !known.checkpoint().isAfter(applied.checkpoint())
                 && pending.stream().anyMatch(writes -> Math.min(writes.refreshMillis(), lastSeenMillis) <= interval);
-        return unread == null || awaitsPublishing
-                ? 0
-                : knownAsOf.plus(interval).ageMillis();
+        return unread == null || awaitsPublishing ? 0 : knownAsOf.plus(interval).ageMillis();
     }
 
     /** A raised interval counts only once it knows of all the writes from before it heard of that. */

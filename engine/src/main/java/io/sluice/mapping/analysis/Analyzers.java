@@ -70,6 +70,7 @@ public final class Analyzers {
         define(sections, "analyzer", (name, options) -> analyzers.put(name, analyzer(name, options)));
         define(sections, "normalizer", (name, options) -> normalizers.put(name, normalizer(options)));
         sections.finish();
+        if (analyzers.containsKey("default")) requireForIndexing("default", SluiceException::illegalArgument);
         built.keySet().removeIf(use -> use.before() != null);
         complete = true;
     }
@@ -100,6 +101,16 @@ public final class Analyzers {
         if (analyzer == null)
             throw failure.apply("analyzer [" + name
                     + "] not found: it has not been configured in mappings or settings, and is not built in");
+        return analyzer;
+    }
+
+    /** An index that is older than this rule must still open. */
+    public Analyzer requireForIndexing(String name, Function<String, SluiceException> failure) {
+        Analyzer analyzer = requireAnalyzer(name, failure);
+        if (edition.includes(Edition.SINCE_0_6) && Trait.JOINS_SYNONYMS.isOf(analyzer))
+            throw failure.apply("analyzer [" + name + "] cannot index documents: [cjk_bigram] or shingles without"
+                    + " unigrams follow its synonyms and would mix their words, so that searches miss documents."
+                    + " Have the synonyms only in a [search_analyzer]");
         return analyzer;
     }
 

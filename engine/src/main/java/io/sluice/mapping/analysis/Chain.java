@@ -72,6 +72,9 @@ record Chain(
                 || (isSynonymGraph && (traits.contains(Trait.BRANCHES) || traits.contains(Trait.DROPS))))
             all.add(Trait.CUTS_BRANCHES);
         if (isSynonymGraph && traits.contains(Trait.SPLITS)) all.add(Trait.SPLITS_BEFORE_SYNONYMS);
+        if ((next.contains(Trait.JOINS_WORDS) && traits.contains(Trait.ADDS_SYNONYMS))
+                || (next.contains(Trait.JOINS_CJK) && traits.contains(Trait.CJK_SYNONYMS)))
+            all.add(Trait.JOINS_SYNONYMS);
         // The graph of a split word is flat already.
         boolean renumbers = next.contains(Trait.SHIFTS_NODES)
                 || next.contains(Trait.BRANCHES)

@@ -66,7 +66,9 @@ final class LanguageFilters {
                 })
                 .reduce(0, (one, other) -> one | other);
         boolean unigrams = options.flag("output_unigrams", false);
+        // It leaves the paths of other scripts as they are, so it needs nothing in its place on a graph.
         Filter filter = TokenFilters.other(in -> new CJKBigramFilter(in, ~ignored, unigrams))
+                .with(Trait.JOINS_CJK)
                 .with(Trait.MULTIPLIES)
                 .with(Trait.SHIFTS_NODES);
         return unigrams ? filter.with(Trait.SHINGLED) : filter;

@@ -199,6 +199,7 @@ final class TokenFilters {
             shingles.setFillerToken(filler);
             return shingles;
         });
+        if (!unigrams) filter = filter.with(Trait.JOINS_WORDS);
         return difference > 0 ? filter.with(Trait.SHINGLED) : filter;
     }
 
@@ -252,12 +253,15 @@ final class TokenFilters {
         if (map.fst == null) return other(UnaryOperator.identity());
         var widths = new SynonymWidths(map);
         UnaryOperator<TokenStream> asGraph = in -> new SynonymsFilter(in, map, widths);
-        return new Filter(
+        Filter filter = new Filter(
                         Kind.SYNONYMS,
                         graph ? asGraph : in -> new SynonymFilter(in, map, false),
                         UnaryOperator.identity())
                 .with(Trait.ADDS_SYNONYMS)
                 .onGraph(asGraph);
+        boolean cjk = options.texts("synonyms").stream()
+                .anyMatch(rule -> rule.codePoints().anyMatch(SpelledForms::isCjk));
+        return cjk ? filter.with(Trait.CJK_SYNONYMS) : filter;
     }
 
     private static Filter duplicates() {

@@ -32,6 +32,14 @@ public enum Trait {
     SHIFTS_NODES,
     /** Its positions are not those of the paths through a text, even in a {@link WholeGraph}. */
     TANGLES_PATHS,
+    /** It replaces words by shingles. */
+    JOINS_WORDS,
+    /** It replaces CJK characters by their pairs. */
+    JOINS_CJK,
+    /** A rule of its synonyms has CJK characters. */
+    CJK_SYNONYMS,
+    /** It joins synonyms to their neighbours, and to each other; see {@link SpelledForms}. */
+    JOINS_SYNONYMS,
     /** It may move the rest of a token for each character that it changes. */
     SHIFTS,
     /** It takes microseconds for each character. */

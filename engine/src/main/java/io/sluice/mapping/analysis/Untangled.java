@@ -25,11 +25,9 @@ public final class Untangled {
     }
 
     static @Nullable Chain of(Chain chain) {
+        if (chain.traits().containsAll(Set.of(Trait.JOINS_SYNONYMS, Trait.JOINS_CJK))) return null;
         List<Filter> filters = new ArrayList<>();
-        boolean branched = false;
         for (Filter filter : chain.filters()) {
-            if (branched && filter.onGraph() == null && filter.traits().contains(Trait.SHIFTS_NODES)) return null;
-            branched |= filter.kind() == Kind.SYNONYMS || filter.traits().contains(Trait.SPLITS);
             filters.add(new Filter(
                     filter.kind(),
                     Objects.requireNonNullElse(filter.onGraph(), filter.wrap()),

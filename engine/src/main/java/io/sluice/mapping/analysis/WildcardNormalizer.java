@@ -15,15 +15,17 @@ import org.apache.lucene.analysis.Analyzer;
  * pattern is an array of code points, in which the two wildcards are negative.
  */
 public final class WildcardNormalizer {
-    static final int ANY_CHARACTER = -1;
-    static final int ANY_TEXT = -2;
+    private static final int ANY_CHARACTER = -1;
+    private static final int ANY_TEXT = -2;
+    private static final int MOST_FORMS = 64;
 
     private WildcardNormalizer() {}
 
     /**
      * Returns patterns of which a term must match one. There are several if the text beside an outer {@code *} would be changed
      * otherwise at the end of a value, since the star may stand for nothing: with {@code elision}, {@code *l'avion*} must find both
-     * {@code l'avion} and {@code de l'avion}. White space that the pattern spells out is always required.
+     * {@code l'avion} and {@code de l'avion}. White space that the pattern spells out is always required. There are also
+     * several if a filter goes by the character that a wildcard stands for, as title case does.
      */
     public static List<String> normalize(Analyzer analyzer, String field, String pattern) {
         return alternatives(analyzer, field, parse(pattern), Trait.TRUNCATES.isOf(analyzer)).stream()
@@ -31,8 +33,7 @@ public final class WildcardNormalizer {
                 .toList();
     }
 
-    /** As {@link #normalize(Analyzer, String, String)}, for a pattern that is already parsed. */
-    static List<int[]> alternatives(Analyzer analyzer, String field, int[] whole, boolean truncates) {
+    private static List<int[]> alternatives(Analyzer analyzer, String field, int[] whole, boolean truncates) {
         int start = 0;
         int end = whole.length;
         while (start < end && whole[start] == ANY_TEXT) start++;
@@ -43,30 +44,42 @@ public final class WildcardNormalizer {
             for (int from : IntStream.of(0, start).distinct().toArray()) {
                 for (int to : IntStream.of(whole.length, end).distinct().toArray()) {
                     int[] written = Arrays.copyOfRange(whole, from, to);
-                    int[] normalized = normalize(written, text);
-                    if (truncates) normalized = cut(normalized, written, text, analyzer, field);
                     boolean isBesideSpace = written.length > 0
                             && ((from > 0 && Character.isWhitespace(written[0]))
                                     || (to < whole.length && Character.isWhitespace(written[written.length - 1])));
-                    boolean differsBeyondSpaces = spaceless.add(withoutStarsAndSpaces(normalized));
-                    // A space that a filter made of punctuation is not required, or "Inc.*" would miss "Inc.".
-                    if (differsBeyondSpaces || !isBesideSpace) byText.putIfAbsent(withoutStars(normalized), normalized);
+                    for (int[] form : formsOf(written, text)) {
+                        int[] normalized = truncates ? cut(form, written, text, analyzer, field) : form;
+                        boolean differsBeyondSpaces = spaceless.add(withoutStarsAndSpaces(normalized));
+                        // A space that a filter made of punctuation is not required, or "Inc.*" would miss "Inc.".
+                        if (differsBeyondSpaces || !isBesideSpace)
+                            byText.putIfAbsent(withoutStars(normalized), normalized);
+                    }
                 }
             }
         }
         return List.copyOf(byText.values());
     }
 
-    private static int[] normalize(int[] pattern, PatternText text) {
-        IntStream.Builder normalized = IntStream.builder();
+    private static List<int[]> formsOf(int[] pattern, PatternText text) {
+        List<int[]> forms = List.of(new int[0]);
         for (int from = 0, to = 0; from <= pattern.length; from = ++to) {
             while (to < pattern.length && pattern[to] >= 0) to++;
-            text.normalize(new String(pattern, from, to - from), from > 0, to < pattern.length)
-                    .codePoints()
-                    .forEach(normalized);
-            if (to < pattern.length) normalized.add(pattern[to]);
+            List<String> runs = text.formsOf(new String(pattern, from, to - from), from > 0, to < pattern.length);
+            if (forms.size() * runs.size() > MOST_FORMS) throw PatternText.tooManyForms();
+            List<int[]> longer = new ArrayList<>();
+            for (int[] start : forms) {
+                for (String run : runs) {
+                    int[] rest = IntStream.concat(
+                                    run.codePoints(), Arrays.stream(pattern, to, Math.min(to + 1, pattern.length)))
+                            .toArray();
+                    int[] form = Arrays.copyOf(start, start.length + rest.length);
+                    System.arraycopy(rest, 0, form, start.length, rest.length);
+                    longer.add(form);
+                }
+            }
+            forms = longer;
         }
-        return normalized.build().toArray();
+        return forms;
     }
 
     /** Only up to its first star does a pattern tell where a value would be truncated. */
@@ -77,7 +90,7 @@ public final class WildcardNormalizer {
                 .toArray();
         String sample = new String(head, 0, head.length);
         String kept = analyzer.normalize(field, sample).utf8ToString();
-        if (kept.equals(text.normalize(sample, false, false))) return normalized;
+        if (kept.equals(text.formsOf(sample, false, false).getFirst())) return normalized;
         IntStream start = Arrays.stream(normalized).limit(kept.codePointCount(0, kept.length()));
         return (head.length < written.length ? IntStream.concat(start, IntStream.of(ANY_TEXT)) : start).toArray();
     }

@@ -65,7 +65,7 @@ public final class MappedText extends MappedTerms {
         String searchName = options.text("search_analyzer", analyzers.nameIfDefined("default_search", indexName));
         String phraseName =
                 options.text("search_quote_analyzer", analyzers.nameIfDefined("default_search_quoted", searchName));
-        analyzer = analyzers.requireAnalyzer(indexName, SluiceException::mapping);
+        analyzer = analyzers.requireForIndexing(indexName, SluiceException::mapping);
         alwaysMeasured = Trait.METERED.isOf(analyzer) || Trait.MULTIPLIES.isOf(analyzer);
         searchAnalyzer = analyzers.requireAnalyzer(searchName, SluiceException::mapping);
         phraseAnalyzer = analyzers.requireAnalyzer(phraseName, SluiceException::mapping);

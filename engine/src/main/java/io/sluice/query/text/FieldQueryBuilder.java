@@ -1,6 +1,7 @@
 package io.sluice.query.text;
 
 import io.sluice.mapping.analysis.AnalysisMeter;
+import io.sluice.mapping.analysis.SpelledForms;
 import io.sluice.mapping.analysis.Trait;
 import io.sluice.mapping.analysis.Untangled;
 import io.sluice.mapping.field.MappedField;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -109,10 +111,13 @@ final class FieldQueryBuilder extends QueryBuilder {
     private Query withUntangled(Query phrase, String text, int slop) {
         if (group.size() > 1 || !(field instanceof MappedText words) || !hasPositions(field)) return phrase;
         QueryScope scope = matcher.scope();
-        Query missed = scope.meter()
-                .run(() -> scope.further(() ->
-                        new UntangledPhrase(scope, words, analyzer, slop, phraseExpansions).beyond(phrase, text)));
-        return missed == null ? phrase : Queries.best(List.of(phrase, new FurtherReading(missed)), 0);
+        var untangled = new UntangledPhrase(scope, words, analyzer, slop, phraseExpansions);
+        return scope.meter()
+                .run(() -> scope.further(() -> {
+                    Query right = spoiled ? untangled.withGapsKept(phrase, text) : phrase;
+                    Query missed = untangled.beyond(phrase, text);
+                    return missed == null ? right : Queries.best(List.of(right, new FurtherReading(missed)), 0);
+                }));
     }
 
     /** For the text before a {@code *}. Its last word is a prefix, and so is each synonym of that. Null if it has no terms. */
@@ -138,29 +143,54 @@ final class FieldQueryBuilder extends QueryBuilder {
         // OpenSearch refuses such an analyzer, so nothing calls for what Lucene makes of it.
         boolean onlyMended = graph != null && graph.isMended() && Trait.SPLITS_BEFORE_SYNONYMS.isOf(analyzer);
         Query usual = clauses.counting(() -> onlyMended
-                ? mended(graph, operator, quoted, slop)
+                ? mended(text, graph, operator, quoted, slop)
                 : super.createFieldQuery(analyzer, operator, field.name(), text, quoted, slop));
+        List<Query> others = new ArrayList<>(spelledOut(text, operator, quoted, slop));
+        boolean joined = !others.isEmpty();
         Query mended = onlyMended
                 ? null
-                : matcher.scope().further(() -> clauses.counting(() -> mended(graph, operator, quoted, slop)));
-        if (usual == null) return mended;
+                : matcher.scope().further(() -> clauses.counting(() -> mended(text, graph, operator, quoted, slop)));
+        if (mended != null) others.add(mended);
+        if (usual == null && others.isEmpty()) return null;
+        if (usual == null) usual = others.removeFirst();
         PhraseQuery own = ifMissed(text, graph, quoted, slop);
-        if (quoted) return anyPhrase(usual, mended, own);
-        return WordGraph.isTangledBy(analyzer)
+        if (quoted) return anyPhrase(usual, others, own);
+        return graph == null && !joined
                 ? withUntangled(usual, text, operator, own)
-                : Readings.of(usual, mended, own);
+                : Readings.of(usual, others, 1, own);
     }
 
-    /** The words of a text whose synonyms the query's own filters tangle. The further reading scores as one word. */
+    private List<Query> spelledOut(String text, BooleanClause.Occur operator, boolean quoted, int slop) {
+        QueryScope scope = matcher.scope();
+        return SpelledForms.read(
+                analyzer,
+                text,
+                scope.meter(),
+                (plain, form) -> scope.further(() -> clauses.counting(
+                        () -> super.createFieldQuery(plain, operator, field.name(), form, quoted, slop))));
+    }
+
+    /** The words of a text whose synonyms are tangled by the query's filters, or by the field's. The further reading scores as one word. */
     private Query withUntangled(Query usual, String text, BooleanClause.Occur operator, @Nullable PhraseQuery own) {
-        Analyzer untangled = Untangled.of(analyzer);
+        boolean tangles = WordGraph.isTangledBy(analyzer);
+        boolean mayBeMoved = sawGraph && !indexedWithSynonyms().isEmpty();
+        Analyzer untangled = tangles || mayBeMoved ? Untangled.of(analyzer) : null;
         WordGraph graph = untangled == null ? null : WordGraph.of(untangled, field.name(), text, matcher.scope());
-        if (graph == null || !graph.isMisreadBy(analyzer)) return Readings.of(usual, null, own);
+        if (graph == null || !(mayBeMoved || graph.isMisreadBy(analyzer))) return Readings.of(usual, null, own);
         boolean usualSawGraph = sawGraph;
-        Query words = matcher.scope().further(() -> clauses.counting(() -> mended(graph, operator, false, 0)));
+        Query words = matcher.scope().further(() -> clauses.counting(() -> mended(text, graph, operator, false, 0)));
         sawGraph = usualSawGraph;
         int terms = graph.stretches().stream().mapToInt(Wording::termsIn).sum();
-        return Readings.of(usual, words, 1f / Math.max(2, terms), own);
+        return Readings.of(usual, Stream.ofNullable(words).toList(), 1f / Math.max(2, terms), own);
+    }
+
+    /** The fields in which the phrase of a synonym may not find its words side by side. */
+    private List<MappedText> indexedWithSynonyms() {
+        List<MappedText> fields = new ArrayList<>();
+        if (!getAutoGenerateMultiTermSynonymsPhraseQuery()) return fields;
+        for (MappedField member : group.keySet())
+            if (member instanceof MappedText words && Trait.ADDS_SYNONYMS.isOf(words.analyzer())) fields.add(words);
+        return fields;
     }
 
     /** Going by position mixes the words of synonyms, and can miss the very word that was typed. So whole forms are searched too. */
@@ -170,7 +200,7 @@ final class FieldQueryBuilder extends QueryBuilder {
         if (usual == null) return null;
         Query whole = matcher.scope().further(() -> {
             Query words = clauses.counting(() -> spoiled || !tokens.isGraph()
-                    ? mended(graph, operator, false, 0)
+                    ? mended(text, graph, operator, false, 0)
                     : super.createFieldQuery(analyzer, operator, field.name(), text, false, 0));
             return words == null
                     ? null
@@ -191,24 +221,49 @@ final class FieldQueryBuilder extends QueryBuilder {
                 : asIndexed(indexed);
     }
 
-    private @Nullable Query mended(@Nullable WordGraph graph, BooleanClause.Occur operator, boolean quoted, int slop) {
+    private @Nullable Query mended(
+            String text, @Nullable WordGraph graph, BooleanClause.Occur operator, boolean quoted, int slop) {
         if (graph == null || !graph.isMended()) return null;
-        return quoted ? phraseOf(graph, slop) : wordsOf(graph, operator);
+        return quoted ? phraseOf(graph, slop) : wordsOf(text, graph, operator);
     }
 
-    private static Query anyPhrase(Query usual, @Nullable Query mended, @Nullable PhraseQuery own) {
+    private static Query anyPhrase(Query usual, List<Query> others, @Nullable PhraseQuery own) {
         List<Query> any = new ArrayList<>(List.of(usual));
-        if (mended != null && !mended.equals(usual)) any.add(new FurtherReading(mended));
-        if (own != null && !own.equals(usual) && !own.equals(mended)) any.add(Readings.asFurtherReading(own));
+        for (Query other : others) if (!other.equals(usual)) any.add(new FurtherReading(other));
+        if (own != null && !own.equals(usual) && !others.contains(own)) any.add(Readings.asFurtherReading(own));
         return Queries.best(any, 0);
     }
 
-    private @Nullable Query wordsOf(WordGraph graph, BooleanClause.Occur operator) {
-        return new GraphWords(operator, word -> queryOf(word, false, 0), way -> {
-                    sawGraph = true;
-                    return queryOf(way, getAutoGenerateMultiTermSynonymsPhraseQuery(), 0);
-                })
+    private @Nullable Query wordsOf(String text, WordGraph graph, BooleanClause.Occur operator) {
+        Map<UntangledPhrase, Integer> displacements = new LinkedHashMap<>();
+        for (MappedText member : indexedWithSynonyms()) {
+            var phrase = new UntangledPhrase(matcher.scope(), member, analyzer, 0, 0);
+            displacements.put(phrase, phrase.displacement(text, graph));
+        }
+        return new GraphWords(
+                        operator,
+                        word -> queryOf(word, false, 0),
+                        way -> {
+                            sawGraph = true;
+                            return queryOf(way, getAutoGenerateMultiTermSynonymsPhraseQuery(), 0);
+                        },
+                        (ways, any) -> withMovedWords(ways, any, displacements))
                 .build(graph);
+    }
+
+    /** A source is read only for a document that has no form of the stretch by its positions, and nearly has one. */
+    private static Query withMovedWords(List<Wording> ways, Query found, Map<UntangledPhrase, Integer> displacements) {
+        List<Wording> phrases = ways.stream().filter(way -> way.words() > 1).toList();
+        if (phrases.isEmpty()) return found;
+        List<Query> any = new ArrayList<>(List.of(found));
+        displacements.forEach((phrase, displacement) -> {
+            Query missed = displacement == 0
+                    ? null
+                    : phrase.beyond(found, GraphPhrase.trimmed(List.of(phrases)), displacement);
+            if (missed != null) any.add(missed);
+        });
+        // As a list of clauses, a lone stretch stays one clause for [minimum_should_match].
+        return any.size() == 1 ? found : Queries.any(any);
     }
 
     private @Nullable PhraseQuery asIndexed(IndexedText indexed) {

@@ -2,6 +2,7 @@ package io.sluice.query.text;
 
 import io.sluice.query.clause.Queries;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -14,8 +15,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rowOf makes the query of a stretch that is one word with its forms
  * @param wayOf makes that of one among a stretch's wordings, of which any will do
+ * @param finish is given the wordings of such a stretch, and the query for any of them
  */
-record GraphWords(Occur operator, Function<Wording, Query> rowOf, Function<Wording, Query> wayOf) {
+record GraphWords(
+        Occur operator,
+        Function<Wording, Query> rowOf,
+        Function<Wording, Query> wayOf,
+        BiFunction<List<Wording>, Query, Query> finish) {
     /** Of the combinations of the forms of a synonym's words, which n-grams multiply. */
     private static final int MOST_SPELLED_OUT = 16;
 
@@ -43,6 +49,6 @@ record GraphWords(Occur operator, Function<Wording, Query> rowOf, Function<Wordi
                         : way.spelledOut().stream())
                 .map(wayOf)
                 .toList();
-        return any.size() == 1 ? any.getFirst() : Queries.any(any);
+        return finish.apply(ways, any.size() == 1 ? any.getFirst() : Queries.any(any));
     }
 }

@@ -24,17 +24,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class Readings extends Query {
     final Query usual;
-    private final @Nullable Query mended;
+    private final List<Query> mended;
     private final float mendedBoost;
     private final @Nullable PhraseQuery indexed;
 
     /**
      * @param usual as Lucene reads it
-     * @param mended by its {@link WordGraph}
-     * @param mendedBoost below 1 if that reading should only add hits, and leave the scores of the others
+     * @param mended by its {@link WordGraph}, or by each of its {@link io.sluice.mapping.analysis.SpelledForms}
+     * @param mendedBoost below 1 if those should only add hits, and leave the scores of the others
      * @param indexed as an {@link IndexedText}
      */
-    private Readings(Query usual, @Nullable Query mended, float mendedBoost, @Nullable PhraseQuery indexed) {
+    private Readings(Query usual, List<Query> mended, float mendedBoost, @Nullable PhraseQuery indexed) {
         this.mendedBoost = mendedBoost;
         this.usual = usual;
         this.mended = mended;
@@ -42,12 +42,13 @@ final class Readings extends Query {
     }
 
     static Query of(Query usual, @Nullable Query mended, @Nullable PhraseQuery indexed) {
-        return of(usual, mended, 1, indexed);
+        return of(usual, Stream.ofNullable(mended).toList(), 1, indexed);
     }
 
-    static Query of(Query usual, @Nullable Query mended, float mendedBoost, @Nullable PhraseQuery indexed) {
-        Query other = usual.equals(mended) ? null : mended;
-        return other == null && indexed == null ? usual : new Readings(usual, other, mendedBoost, indexed);
+    static Query of(Query usual, List<Query> mended, float mendedBoost, @Nullable PhraseQuery indexed) {
+        List<Query> others =
+                mended.stream().filter(other -> !other.equals(usual)).distinct().toList();
+        return others.isEmpty() && indexed == null ? usual : new Readings(usual, others, mendedBoost, indexed);
     }
 
     /** It scores as one word, so that it adds hits and leaves the scores of the others. */
@@ -55,22 +56,23 @@ final class Readings extends Query {
         return Queries.boost(new FurtherReading(indexed), 1f / indexed.getTerms().length);
     }
 
-    Query mendedOrUsual() {
-        return mended == null ? usual : mended;
+    int mendedCount() {
+        return mended.size();
+    }
+
+    Query mendedOrUsual(int number) {
+        return number < mended.size() ? mended.get(number) : usual;
     }
 
     /** Changes those that are made of clauses. */
     Query withEach(UnaryOperator<Query> change, boolean keepIndexed) {
-        return of(
-                change.apply(usual),
-                mended == null ? null : change.apply(mended),
-                mendedBoost,
-                keepIndexed ? indexed : null);
+        return of(change.apply(usual), mended.stream().map(change).toList(), mendedBoost, keepIndexed ? indexed : null);
     }
 
     private Query plain() {
         List<Query> any = new ArrayList<>(List.of(usual));
-        if (mended != null && !addsNothing(mended)) any.add(Queries.boost(new FurtherReading(mended), mendedBoost));
+        for (Query other : mended)
+            if (!addsNothing(other)) any.add(Queries.boost(new FurtherReading(other), mendedBoost));
         if (indexed != null && !addsNothing(indexed)) any.add(asFurtherReading(indexed));
         return Queries.best(any, 0);
     }
@@ -83,7 +85,7 @@ final class Readings extends Query {
         Collection<Query> enough = words.getClauses(BooleanClause.Occur.SHOULD);
         // Tangled or not, a list of single words has every word of every form.
         if (mendedBoost < 1
-                && other.equals(mended)
+                && mended.contains(other)
                 && enough.stream().allMatch(word -> word instanceof TermQuery || word instanceof SynonymQuery))
             return true;
         return switch (other) {

@@ -6,7 +6,12 @@ import io.sluice.mapping.field.MappedText;
 import io.sluice.query.clause.FurtherReading;
 import io.sluice.query.limit.QueryScope;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +36,22 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
         List<List<Wording>> stretches = graph.isMended() ? GraphPhrase.trimmed(graph.stretches()) : List.of();
         int length = stretches.stream().mapToInt(UntangledPhrase::longest).sum();
         if (length == 0) return null;
+        long displacement = length == 1 ? 0 : displacement(text, graph);
+        if (displacement == 0 && !(tangles && graph.isMisreadBy(searching))) return null;
+        return beyond(found, stretches, displacement);
+    }
+
+    /** How far the field's synonyms can move a word of any form of the text. */
+    int displacement(String text, WordGraph graph) {
         // An unfinished word can become one that a rule has.
         boolean otherWords = expansions > 0 || (graph.hasSynonyms() && !searching.equals(field.analyzer()));
-        long displacement = length == 1 ? 0 : Untangled.displacement(field.analyzer(), text, otherWords, scope.meter());
-        if (displacement == 0 && !(tangles && graph.isMisreadBy(searching))) return null;
+        return Untangled.displacement(field.analyzer(), text, otherWords, scope.meter());
+    }
+
+    /** The same for a phrase that is analyzed already. */
+    @Nullable
+    Query beyond(Query found, List<List<Wording>> stretches, long displacement) {
+        int length = stretches.stream().mapToInt(UntangledPhrase::longest).sum();
         // The other readings are opened a second time.
         for (int number = 1; number <= length; number++) scope.phrases().onToken(number, 1, 1);
         List<List<Wording>> start = startOf(stretches);
@@ -49,6 +66,47 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
                 displacement > 0 || isCut
                         ? new SourcePhrase(scope.schema(), field, stretches, slop, expansions > 0)
                         : null);
+    }
+
+    /**
+     * The hits of a phrase over a spoiled graph that have room for its stop words. Lucene's filters and OpenSearch's spans lose the gap
+     * beside a synonym or a split word. Only hits are taken away, and no score changes.
+     */
+    Query withGapsKept(Query phrase, String text) {
+        Analyzer untangled = Untangled.of(searching);
+        if (untangled == null || !(Trait.DROPS.isOf(searching) || Trait.SHIFTS_NODES.isOf(searching))) return phrase;
+        WordGraph graph = WordGraph.of(untangled, field.name(), text, scope);
+        List<List<Wording>> stretches = GraphPhrase.trimmed(graph.withCutPaths());
+        boolean hasGap = stretches.stream()
+                .flatMap(List::stream)
+                .anyMatch(way -> way.words() < way.positions().size());
+        if (!hasGap || (Trait.TANGLES_PATHS.isOf(searching) && !graph.isMisreadBy(searching))) return phrase;
+        Query gapped = withGaps(phrase, stretches);
+        if (gapped == null) return phrase;
+        Query both = new BooleanQuery.Builder()
+                .add(phrase, Occur.MUST)
+                .add(new FurtherReading(gapped), Occur.FILTER)
+                .build();
+        // A bare list of clauses would be given a [minimum_should_match].
+        return new DisjunctionMaxQuery(List.of(both), 0);
+    }
+
+    /** It goes by the source if the stored positions may have lost the gap too. Null if that cannot tell either. */
+    private @Nullable Query withGaps(Query phrase, List<List<Wording>> stretches) {
+        Analyzer indexing = field.analyzer();
+        if (Stream.of(Trait.ADDS_SYNONYMS, Trait.BRANCHES, Trait.SHIFTS_NODES)
+                .noneMatch(moves -> moves.isOf(indexing))) {
+            List<List<Wording>> start = startOf(stretches);
+            return new GraphPhrase(scope, field.name(), slop, start.size() < stretches.size() ? 0 : expansions)
+                    .build(start);
+        }
+        // In a source, slop lets no words change places.
+        if (slop > 0 || Untangled.of(indexing) == null) return null;
+        // The phrase is opened a second time.
+        int length = stretches.stream().mapToInt(UntangledPhrase::longest).sum();
+        for (int number = 1; number <= length; number++) scope.phrases().onToken(number, 1, 1);
+        var check = new SourcePhrase(scope.schema(), field, stretches, 0, expansions > 0);
+        return new UntangledPhraseQuery(field.name(), new FurtherReading(phrase), MatchNoDocsQuery.INSTANCE, check);
     }
 
     /** As much of a long phrase as candidates are found by. */

@@ -55,6 +55,7 @@ final class WordGraph {
     private final TreeMap<Integer, Map<Integer, Link>> links = new TreeMap<>();
 
     private final List<List<Wording>> stretches = new ArrayList<>();
+    private final List<List<Wording>> withCutPaths = new ArrayList<>();
     private final List<List<Wording>> clauses = new ArrayList<>();
     /** The nodes from which a part leaves, of a word that is still there as a whole. */
     private final BitSet insideAWord = new BitSet();
@@ -130,6 +131,11 @@ final class WordGraph {
     /** The wordings between each two nodes at which all paths meet. A gap is alone in its stretch. */
     List<List<Wording>> stretches() {
         return stretches;
+    }
+
+    /** The same with the paths that are not whole, if any of their words is left. */
+    List<List<Wording>> withCutPaths() {
+        return withCutPaths;
     }
 
     /** The {@link #stretches} that are no gaps, but word by word where filters have left only one path: such words have no synonym to bind them. */
@@ -231,10 +237,12 @@ final class WordGraph {
         if (all.stream().allMatch(Wording::isGap)) {
             stretches.add(List.of(
                     wording(paths.stream().filter(WordGraph::isOwn).findFirst().orElse(paths.getFirst()))));
+            withCutPaths.add(stretches.getLast());
             cut |= all.size() > 1;
             return;
         }
         cut |= all.size() > 1 && !all.stream().allMatch(Wording::hasItsEnds);
+        withCutPaths.add(all.stream().filter(way -> !way.isGap()).distinct().toList());
         List<Wording> whole =
                 paths.stream().filter(this::isWhole).map(WordGraph::wording).toList();
         lostAWord |= whole.isEmpty();

@@ -6,6 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
@@ -28,8 +29,14 @@ public final class WordRuns {
             return MinimumShouldMatch.apply(query, rule);
         // A run as it is indexed is left out: as one clause it would lower a minimum such as 75%.
         Query usual = spread(bool.clauses(), readings -> readings.usual);
-        return MinimumShouldMatch.apply(
-                Readings.of(usual, spread(bool.clauses(), Readings::mendedOrUsual), null), rule);
+        int most = bool.clauses().stream()
+                .mapToInt(clause -> unboosted(clause) instanceof Readings readings ? readings.mendedCount() : 0)
+                .max()
+                .orElse(0);
+        List<Query> mended = IntStream.range(0, most)
+                .<Query>mapToObj(number -> spread(bool.clauses(), readings -> readings.mendedOrUsual(number)))
+                .toList();
+        return MinimumShouldMatch.apply(Readings.of(usual, mended, 1, null), rule);
     }
 
     private BooleanQuery spread(List<BooleanClause> clauses, Function<Readings, Query> reading) {

@@ -1,16 +1,16 @@
 package io.sluice.write.primary;
 
-import io.sluice.shard.Crowding;
-import io.sluice.shard.PrimaryLink;
-import java.util.concurrent.CompletableFuture;
 import io.sluice.error.SluiceException;
 import io.sluice.index.LuceneStorage;
 import io.sluice.index.ShardView;
 import io.sluice.index.folder.DiskHeadroom;
 import io.sluice.index.writer.DocumentLimit;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.shard.Crowding;
+import io.sluice.shard.PrimaryLink;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -216,7 +216,8 @@ class FullDiskTest {
             resources.headroom().measure();
             rig.pass(0);
             if (!rig.link.awaited.isEmpty())
-                rig.storage.keepOnly(rig.publish().files().stream().map(IndexFile::name).collect(Collectors.toSet()));
+                rig.storage.keepOnly(
+                        rig.publish().files().stream().map(IndexFile::name).collect(Collectors.toSet()));
             assertThat(tryWrite(20)).isTrue();
         });
     }
