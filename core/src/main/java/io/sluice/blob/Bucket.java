@@ -17,6 +17,7 @@ public final class Bucket {
     private final RequestBudget budget;
     private final StoreHealth health;
     private final AtomicLong jobs = new AtomicLong();
+    private volatile LogAllowance logAllowance;
     private volatile Runnable conditionTest = () -> {};
 
     private Consumer<String> onFlaw = flaw -> health().condemn(flaw);
@@ -27,6 +28,7 @@ public final class Bucket {
         this.clients = clients;
         this.budget = new RequestBudget(fibers);
         this.health = new StoreHealth(fibers);
+        this.logAllowance = new LogAllowance(fibers, LogAllowance.DEFAULT_PER_SECOND);
     }
 
     /** Requests that are retried for as long as {@code wanted} holds, and then throw {@link CancellationException}. */
@@ -63,6 +65,14 @@ public final class Bucket {
 
     public RequestBudget budget() {
         return budget;
+    }
+
+    public LogAllowance logAllowance() {
+        return logAllowance;
+    }
+
+    public void allowLog(double slotsPerSecond) {
+        logAllowance = new LogAllowance(fibers, slotsPerSecond);
     }
 
     public void onFlaw(Consumer<String> listener) {

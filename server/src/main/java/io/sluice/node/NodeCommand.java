@@ -1,5 +1,6 @@
 package io.sluice.node;
 
+import io.sluice.blob.LogAllowance;
 import static io.sluice.option.Arguments.require;
 
 import io.sluice.blob.s3.S3Options;
@@ -58,6 +59,11 @@ public final class NodeCommand implements Callable<Integer> {
     double storeRps = 3_000;
 
     @Option(
+            names = "--log-rps",
+            description = "Up to this many log objects a second, on average, a client's writes need not wait for the log's beat.")
+    double logRps = LogAllowance.DEFAULT_PER_SECOND;
+
+    @Option(
             names = "--cleanup-grace",
             defaultValue = "60s",
             description = "How long an object stays in the bucket after its last use.")
@@ -112,6 +118,7 @@ public final class NodeCommand implements Callable<Integer> {
                 "a node name is 1 to 64 letters, digits, dots, dashes or underscores, and starts with a letter or digit: ["
                         + name + "]");
         require(storeRps >= 0, "the store's request cap must be 0 or more, was " + storeRps);
+        require(logRps >= 0 && Double.isFinite(logRps), "--log-rps must be a number from 0 up, was " + logRps);
         require(!replaceAfter.isNegative(), "the time before an absent node is replaced is negative");
         HostAndPort.parse(advertisedTransport());
         require(warmUpRounds >= 0, "--warm-up-rounds cannot be negative");

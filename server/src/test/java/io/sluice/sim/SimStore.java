@@ -30,6 +30,10 @@ public final class SimStore implements BlobStore {
         public long slowUntil;
         public long addedMillis;
 
+        /** If it is above 0, every request takes so long. */
+        public long fixedMillis;
+
+
         /** As MinIO does after a restart, it lists unfinished uploads only by their key. */
         boolean forgetsUploads;
 
@@ -186,7 +190,7 @@ public final class SimStore implements BlobStore {
 
     private <T> CompletableFuture<T> request(double medianMillis, Supplier<T> effect) {
         CompletableFuture<T> reply = new CompletableFuture<>();
-        long latency = world.latency(medianMillis, medianMillis * 5) * (world.now() < faults.slowUntil ? 40 : 1)
+        long latency = faults.fixedMillis > 0 ? faults.fixedMillis : world.latency(medianMillis, medianMillis * 5) * (world.now() < faults.slowUntil ? 40 : 1)
                 + faults.addedMillis;
         long arrival = world.random().nextLong(latency + 1);
         if (world.now() < faults.cutOffUntil) {

@@ -1,5 +1,6 @@
 package io.sluice.replication.publish;
 
+import io.sluice.format.LogSlot;
 import io.sluice.replication.message.NodeContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class LogLength {
     /** Small slots cost a takeover requests, not bytes. This is over three minutes of them. */
     static final int MAX_SLOTS = 2_000;
+
+    /** A shard that holds so many back publishes early. Slots that leave on the beat never come to that. */
+    static final int MANY_SLOTS = MAX_SLOTS / 4;
 
     private final long limitBytes;
 
@@ -46,8 +50,20 @@ final class LogLength {
         return appendedBytes / step != (appendedBytes - bytes) / step;
     }
 
-    void onSlotClosed() {
+    /** Returns the same as {@link #onAppended}. */
+    boolean onSlotClosed() {
         slotEnds.add(appendedBytes);
+        return slotEnds.size() == MANY_SLOTS + 1;
+    }
+
+    /** Whether a slot may leave early for few bytes. Those never bring the log near its limit. */
+    boolean hasSlotsToSpare() {
+        return slotEnds.size() < MAX_SLOTS / 2 - LogSlot.MAX_IN_FLIGHT;
+    }
+
+    /** Whether a batch has been let in that may still append. */
+    boolean isApplying() {
+        return admittedBytes > 0;
     }
 
     void onStored(long bytes) {

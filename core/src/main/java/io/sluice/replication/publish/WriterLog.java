@@ -50,6 +50,9 @@ final class WriterLog {
     /** Closer than this, slots would only wait for one of {@link #MAX_UPLOADS}. */
     private static final long LEAST_GAP_MILLIS = 5;
 
+    /** How long a quiet log waits for the rest of the callers who came together last time. */
+    private static final long GATHERING_MILLIS = 10;
+
     /** Of the node's share of requests. Deleting those slots takes as much again. */
     private static final double SHARE_FOR_SLOTS = 0.25;
 
@@ -70,6 +73,13 @@ final class WriterLog {
 
     /** Where a shard's unpublished records begin, and by when the first of them should be published. */
     record Mark(long slot, long bytesBefore, long dueAt) {}
+
+    /** Why a slot is cut when it is. */
+    private enum Cue {
+        BEAT,
+        LOAD,
+        CALLERS_BACK
+    }
 
     private static final class Slot {
         final long number;
@@ -109,8 +119,10 @@ final class WriterLog {
     private final Deque<Slot> closed = new ArrayDeque<>();
     private final Map<ShardId, Mark> marks = new HashMap<>();
     private final LogLength length;
+    private final ReturningCallers callers = new ReturningCallers();
     private Slot open = new Slot(0);
-    private CompletableFuture<Boolean> worthSendingEarly = new CompletableFuture<>();
+    private CompletableFuture<Cue> worthSendingEarly = new CompletableFuture<>();
+    private boolean mayHurry;
     private long storedSlots;
     private long confirmedSlots;
     private long lastHadRoomAt;
@@ -159,8 +171,14 @@ final class WriterLog {
             wake.raise();
         }
         open.needed = true;
+        callers.onCall();
+        hurryIfAllAreBack();
         // A copy, so that one caller's timeout cannot complete the others' futures.
         return open.confirmed.copy();
+    }
+
+    private synchronized void hurryIfAllAreBack() {
+        if (mayHurry && callers.areAllBack() && !length.isApplying()) worthSendingEarly.complete(Cue.CALLERS_BACK);
     }
 
     /** Checks and reserves in one step. Otherwise every shard could be let in to the same last piece of room. */
@@ -185,10 +203,11 @@ final class WriterLog {
     }
 
     private synchronized void release(long bytes, boolean busy) {
-        if (busy && (open.bytes >= length.earlySlotBytes() || !closed.isEmpty())) worthSendingEarly.complete(true);
+        if (busy && (open.bytes >= length.earlySlotBytes() || !closed.isEmpty())) worthSendingEarly.complete(Cue.LOAD);
         // The largest batch waits from half of the limit.
         boolean wasFull = length.refusalOf(node.logBytes(), true) != null;
         length.onAdmissionEnded(bytes);
+        hurryIfAllAreBack();
         if (wasFull) node.fibers().start(shrunk::announce);
     }
 
@@ -223,7 +242,8 @@ final class WriterLog {
     /** Whether the shard's records that no capture has taken up keep the log long. */
     synchronized boolean isPinnedBy(ShardId shard) {
         Mark mark = marks.get(shard);
-        return mark != null && length.isLongSince(mark.bytesBefore());
+        return mark != null
+                && (length.isLongSince(mark.bytesBefore()) || open.number - mark.slot() >= LogLength.MANY_SLOTS);
     }
 
     synchronized boolean isHalfFullSince(Mark mark) {
@@ -270,18 +290,23 @@ final class WriterLog {
      */
     void run(BooleanSupplier isPublishing) {
         long beatAt = 0;
-        boolean early = false;
+        Cue cue = Cue.BEAT;
         while (!isEnded()) {
             yieldWhile(isPublishing);
             List<Slot> due = cut(mostUploads() - uploading.size());
             if (due.isEmpty()) {
                 wake.await(Fibers.FOREVER);
+                if (expectsMoreCallers()) node.fibers().waitFor(worthSendingEarly(), GATHERING_MILLIS);
                 continue;
             }
             uploading.addAll(due);
             due.forEach(slot -> node.fibers().start(() -> send(slot)));
-            if (!early) beatAt = node.now() + millisToNextBeat();
-            early = awaitNextCut(beatAt);
+            // A load's slots are paid for by its bytes.
+            if (cue != Cue.LOAD) {
+                due.forEach(slot -> node.bucket().logAllowance().onSlot(!slot.items.isEmpty()));
+                beatAt = node.now() + millisToNextBeat();
+            }
+            cue = awaitNextCut(beatAt);
         }
     }
 
@@ -293,23 +318,35 @@ final class WriterLog {
     }
 
     /**
-     * Returns whether that comes ahead of the beat. A loader sends its next bulk only once one is acknowledged, so a wait for the
-     * beat leaves cores idle.
+     * A loader sends its next bulk only once one is acknowledged, so a wait for the beat leaves cores idle. And a client that sends one
+     * write after another would get ten a second.
      */
-    private boolean awaitNextCut(long beatAt) {
+    private Cue awaitNextCut(long beatAt) {
         RequestBudget budget = node.bucket().budget();
-        double gapMillis = Math.max(LEAST_GAP_MILLIS, 1_000 / (budget.share() * SHARE_FOR_SLOTS));
+        double gapMillis = 1_000 / (budget.share() * SHARE_FOR_SLOTS);
         long sentAt = node.now();
-        if (budget.underPressure() || gapMillis >= beatAt - sentAt) {
+        boolean hasRequests = !budget.underPressure() && gapMillis < INTERVAL_MILLIS;
+        allowHurry(hasRequests && node.bucket().logAllowance().hasSome());
+        if (!hasRequests || gapMillis >= beatAt - sentAt) {
             node.fibers().sleep(Math.max(0, beatAt - sentAt));
-            return false;
+            return Cue.BEAT;
         }
-        if (!node.fibers().waitFor(worthSendingEarly(), beatAt - sentAt)) return false;
-        node.fibers().sleep(Math.max(0, sentAt + (long) gapMillis - node.now()));
-        return true;
+        CompletableFuture<Cue> early = worthSendingEarly();
+        if (!node.fibers().waitFor(early, beatAt - sentAt)) return Cue.BEAT;
+        long dueAt = sentAt + Math.max((long) gapMillis, early.join() == Cue.LOAD ? LEAST_GAP_MILLIS : 0);
+        if (dueAt > node.now()) node.fibers().sleep(dueAt - node.now());
+        return early.join();
     }
 
-    private synchronized CompletableFuture<Boolean> worthSendingEarly() {
+    private synchronized void allowHurry(boolean affordable) {
+        mayHurry = affordable && length.hasSlotsToSpare();
+    }
+
+    private synchronized boolean expectsMoreCallers() {
+        return mayHurry && callers.haveBegun() && !callers.areAllBack();
+    }
+
+    private synchronized CompletableFuture<Cue> worthSendingEarly() {
         return worthSendingEarly;
     }
 
@@ -346,11 +383,12 @@ final class WriterLog {
         if (open.needed && closed.size() < most) closeSlot();
         List<Slot> due = new ArrayList<>();
         while (due.size() < most && !closed.isEmpty()) due.add(closed.remove());
+        if (!due.isEmpty()) callers.onCut();
         return due;
     }
 
     private void closeSlot() {
-        if (!open.items.isEmpty()) length.onSlotClosed();
+        if (!open.items.isEmpty() && length.onSlotClosed()) onGrown.run();
         closed.add(open);
         open = new Slot(open.nextNumber());
     }
@@ -392,6 +430,7 @@ final class WriterLog {
             synchronized (this) {
                 if (ended) return;
                 confirmedSlots = done.nextNumber();
+                if (awaitingReceipts.isEmpty() && uploading.isEmpty() && closed.isEmpty() && !open.needed) callers.onIdle();
             }
             Trace.LOG_CONFIRM.tookMillis(node.now() - done.answeredAt);
             done.onConfirmed.forEach(listener -> listener.accept(done.number));

@@ -1,0 +1,51 @@
+# No beat for a client that is alone
+
+## Problem
+
+The log is cut every 100 ms. A client that waits for each answer always arrives just after a cut, so it got ten writes or gets a second, even from a store with no
+latency. The floor is one request to the store, and for a write one round trip to the witnesses.
+
+The beat is what keeps a writer at ten log objects a second. Those are three quarters of the bill, and most of the five requests a second that a node may make.
+
+## Options
+
+| | |
+|---|---|
+| Cut whenever no slot is on its way | Steady traffic then makes a slot for each round trip: about 25 a second on the standard store, and hundreds on a fast one. Not built |
+| Cut at once if nobody came while the last slot was on its way | Two clients, or one bulk for two shards, push each other onto the beat. Not built |
+| Cut once as many calls have come as in the last round | Built |
+
+A *round* is all the calls between two moments at which the log is idle. Clients that wait for their answers come back together, so the count is reached within a
+millisecond or two, whether they are one or sixteen. Traffic that comes regardless seldom leaves the log idle, and its rounds are then too long to come again within a beat.
+We take the shorter of the last two rounds, so that one passer-by costs a lone client one beat and not two.
+
+In the simulator (`EarlySlotsTest`), with the standard store and requests to spare:
+
+| Writes a second, at random | Slots a second before | After |
+|---|---|---|
+| 5 | 4.5 | 4.7 |
+| 17 | 9.0 | 10.2 |
+| 50 | 10.0 | 10.1 |
+| 280 | 9.9 | 9.9 |
+
+Under a cap as tight as 3,000 requests for 300 nodes, a writer's share is about 21, and no slot leaves early at all.
+
+## The bill
+
+A client that never pauses would store about 25 slots a second on the standard store, which is $325 a month at S3's prices in place of $130. So every slot draws on an
+allowance that fills at the beat's own rate, and only a slot that the allowance covers may leave early. It holds three hours, or 108,000 slots, and a process starts with it full. These figures are computed.
+
+| A shop | Log objects before | After |
+|---|---|---|
+| 1,000 single writes a day, one after another | 1,000 a day | The same, in less than half the time |
+| An ordered feed of 100,000 each night | 100,000 a day, over 2.8 hours | The same, over about 1.1 hours |
+| Writes at all times | $130 a month | $130, and at most 54 cents more for each start of a writer's process |
+
+A get stores nothing, and its read of the head is charged at 0.08 of a slot. `--log-rps` changes the rate.
+
+## What it costs elsewhere
+
+A takeover reads every unpublished slot, and a fast client makes hundreds a second. With `refresh_interval: -1` they would have reached the limit of 2,000 in seconds. So a shard that holds 500 back
+publishes early, as one does that holds half of the log's bytes. No slot leaves early for its callers once 1,000 are unpublished.
+
+When a slot is cut is no part of the protocol's safety, so the models did not change.
