@@ -71,6 +71,23 @@ public sealed interface Event {
 
     record Get(Call call, String shard, String id, @Nullable Doc doc) implements Event {}
 
+    /**
+     * A get with {@code realtime=false}, or one entry of such a multi-get.
+     *
+     * @param maxStalenessMillis 0 for none
+     * @param tokenSeqNo what its token demands of the shard, or -1
+     * @param stalenessMillis as the answer says, or -1
+     */
+    record CopyGet(Call call, String shard, String id, long maxStalenessMillis, long tokenSeqNo, @Nullable Doc doc, long stalenessMillis)
+            implements Event {
+        public boolean answered() {
+            return call.error().isEmpty() && (call.status() == 200 || call.status() == 404);
+        }
+    }
+
+    /** A search with a {@code terms} lookup, which was sent once a write of that term had been acknowledged. */
+    record Lookup(Call call, String written, List<String> found) implements Event {}
+
     /** A call of {@code _refresh}. It has no shards if it failed. */
     record Refresh(Call call, List<String> shards) implements Event {}
 

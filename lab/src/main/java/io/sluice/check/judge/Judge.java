@@ -72,6 +72,10 @@ public final class Judge {
             Doc doc = get.doc();
             if (doc != null) ledger(get.shard()).saw(doc, get.call());
         }
+        for (Event.CopyGet get : all(Event.CopyGet.class)) {
+            Doc doc = get.doc();
+            if (doc != null) ledger(get.shard()).saw(doc, get.call());
+        }
         Set<String> learned = new HashSet<>();
         for (Search search : answered) {
             for (View view : search.views()) {
@@ -102,8 +106,17 @@ public final class Judge {
         all(Event.PageAgain.class)
                 .forEach(page ->
                         verdict.check(Rule.PAGE_IS_REPEATED, page.first().equals(page.again()), page));
-        new SearchJudge(this::ledger, this::hits, namesakes(), verdict, limits)
-                .judge(answered, all(Write.class), all(Event.Refresh.class));
+        SearchJudge searches = new SearchJudge(this::ledger, this::hits, namesakes(), verdict, limits);
+        searches.judge(answered, all(Write.class), all(Event.Refresh.class));
+        for (Event.CopyGet get : all(Event.CopyGet.class)) {
+            verdict.count(get.answered() ? "copy_gets_answered" : "copy_gets_unanswered");
+            if (get.answered()) searches.judge(get);
+            else failures.judge(get.call());
+        }
+        for (Event.Lookup lookup : all(Event.Lookup.class)) {
+            verdict.count("terms_lookups");
+            verdict.check(Rule.GET_SEES_LATEST, lookup.found().equals(List.of(lookup.written())), lookup);
+        }
     }
 
     private void judgeSelections() {
@@ -176,6 +189,7 @@ public final class Judge {
                 judge.judge(write, revision, ledger(write.change().shard()));
         }
         answered.forEach(search -> search.views().forEach(view -> judge.judge(search, view, ledger(view.shard()))));
+        all(Event.CopyGet.class).stream().filter(Event.CopyGet::answered).forEach(get -> judge.judge(get, ledger(get.shard())));
         all(Event.Barrier.class).forEach(judge::judge);
         HealthyCopyJudge copies = new HealthyCopyJudge(bucket, all(Event.Overload.class), verdict, limits);
         healthyStretches().forEach(stretch -> copies.judge(stretch, answered));
@@ -211,7 +225,7 @@ public final class Judge {
             verdict.check(Rule.RECOVERS, audit.failure().isEmpty(), audit);
             verdict.keepHighest("recovery_ms", (audit.end() - audit.start()) / Limits.MILLI);
         }
-        ServiceJudge service = new ServiceJudge(all(Write.class), all(Get.class), all(Search.class), verdict);
+        ServiceJudge service = new ServiceJudge(all(Write.class), all(Get.class), all(Event.CopyGet.class), all(Search.class), verdict);
         all(Event.PlannedStop.class).forEach(service::judge);
         all(Event.Lame.class).forEach(service::judge);
         all(Event.Calm.class).forEach(calm -> service.judge(calm, all(Event.Overload.class)));

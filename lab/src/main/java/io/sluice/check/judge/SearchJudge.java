@@ -1,5 +1,6 @@
 package io.sluice.check.judge;
 
+import io.sluice.check.history.Event;
 import io.sluice.check.history.Documents;
 import io.sluice.check.history.Event.Action;
 import io.sluice.check.history.Event.Doc;
@@ -71,6 +72,14 @@ final class SearchJudge {
                 judgeState(search, view);
             }
         }
+    }
+
+    /** Call it after the searches. */
+    void judge(Event.CopyGet get) {
+        CopyGetJudge judge = new CopyGetJudge(get, ledgers.apply(get.shard()), verdict);
+        Highwater.Mark refresh = refreshed(get.shard()).before(get.call().start());
+        if (get.maxStalenessMillis() == 0) judge.requireAtLeast(Rule.REFRESH_IS_VISIBLE, refresh.value(), refresh);
+        judge.requireAtLeast(Rule.TOKEN_IS_HONOURED, get.tokenSeqNo(), "its token");
     }
 
     private boolean isWhole(Search search) {

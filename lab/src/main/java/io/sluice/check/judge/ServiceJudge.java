@@ -1,5 +1,6 @@
 package io.sluice.check.judge;
 
+import io.sluice.check.history.Event.CopyGet;
 import io.sluice.check.history.Event.Call;
 import io.sluice.check.history.Event.Calm;
 import io.sluice.check.history.Event.Get;
@@ -14,7 +15,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** What must go on working in a healthy cluster, and through a fault that had one to itself. */
-record ServiceJudge(List<Write> writes, List<Get> gets, List<Search> searches, Verdict verdict) {
+record ServiceJudge(List<Write> writes, List<Get> gets, List<CopyGet> copyGets, List<Search> searches, Verdict verdict) {
     /** A primary that cannot publish still acknowledges for about 11 s, which shows nothing. */
     private static final long LAME_BUT_WRITING = 15 * Limits.SECOND;
 
@@ -45,7 +46,10 @@ record ServiceJudge(List<Write> writes, List<Get> gets, List<Search> searches, V
                         && search.query().token().isEmpty()
                         && !search.query().fixed())
                 .map(Search::call);
-        return Stream.of(writes.stream().map(Write::call), gets.stream().map(Get::call), plainSearches)
+        Stream<Call> plainCopyGets = copyGets.stream()
+                .filter(get -> get.maxStalenessMillis() == 0 && get.tokenSeqNo() < 0)
+                .map(CopyGet::call);
+        return Stream.of(writes.stream().map(Write::call), gets.stream().map(Get::call), plainCopyGets, plainSearches)
                 .flatMap(calls -> calls)
                 .filter(call -> call.start() > from && call.end() < to);
     }

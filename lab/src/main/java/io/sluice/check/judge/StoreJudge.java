@@ -1,5 +1,6 @@
 package io.sluice.check.judge;
 
+import io.sluice.check.history.Event;
 import io.sluice.check.history.Event.Barrier;
 import io.sluice.check.history.Event.Call;
 import io.sluice.check.history.Event.Delete;
@@ -73,6 +74,29 @@ record StoreJudge(BucketReplay bucket, List<Pause> pauses, Namesakes namesakes, 
                 "a write reached the log at " + last);
     }
 
+    void judge(Event.CopyGet get, WriteSequence ledger) {
+        Call call = get.call();
+        Event.Doc doc = get.doc();
+        if (doc != null) {
+            long publishedAt = bucket.timeline(get.shard()).publishedAt(doc.revision().seqNo());
+            verdict.check(Rule.PUBLISHED_CHECKPOINT, !limits.before(call.end(), publishedAt), get, "published at " + publishedAt);
+        }
+        CopyGetJudge judge = new CopyGetJudge(get, ledger, verdict);
+        long asked = get.maxStalenessMillis() * Limits.MILLI;
+        Highwater.Mark overdue = dueBefore(ledger, call, asked > 0 ? asked : Limits.STALENESS);
+        judge.requireAtLeast(Rule.SHOWS_OVERDUE_WRITES, overdue.value(), overdue);
+        if (asked == 0) return;
+        long claimed = get.stalenessMillis() * Limits.MILLI;
+        if (verdict.check(Rule.HONEST_AGE, claimed >= 0 && claimed <= asked, get)) {
+            Highwater.Mark due = dueBefore(ledger, call, claimed);
+            judge.requireAtLeast(Rule.HONEST_AGE, due.value(), due);
+        }
+    }
+
+    private Highwater.Mark dueBefore(WriteSequence ledger, Call call, long age) {
+        return ledger.acknowledged.before(earliestAnswer(call) - age - REFRESH_INTERVAL);
+    }
+
     void judge(Search search, View view, WriteSequence ledger) {
         Call call = search.call();
         Timeline timeline = bucket.timeline(view.shard());
@@ -89,7 +113,7 @@ record StoreJudge(BucketReplay bucket, List<Pause> pauses, Namesakes namesakes, 
         long claimed = view.ageMillis() * Limits.MILLI;
         verdict.check(Rule.FRESH_ENOUGH, leastAge <= limit, search, "superseded at " + supersededAt);
         LongFunction<Highwater.Mark> dueBefore =
-                age -> ledger.acknowledged.before(earliestAnswer(call) - age - REFRESH_INTERVAL);
+                age -> dueBefore(ledger, call, age);
         Highwater.Mark overdue = dueBefore.apply(limit);
         verdict.check(Rule.SHOWS_OVERDUE_WRITES, overdue.value() <= view.maxSeqNo(), search, overdue);
         LongPredicate isBound =

@@ -117,6 +117,7 @@ public final class Load {
                 new CounterStory(context, random.split())::run,
                 new RewindStory(context, new SplittableRandom(Long.rotateLeft(seed, 17)))::run,
                 new RebuildStory(context, new SplittableRandom(Long.reverseBytes(seed)))::run,
+                new LookupStory(context)::run,
                 offers::sell,
                 offers::shop,
                 vectors::sell,

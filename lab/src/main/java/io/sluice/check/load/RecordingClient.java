@@ -98,6 +98,39 @@ final class RecordingClient {
         return answer.body().has("found");
     }
 
+    /** Reads an id in each of the shards, by a get if there is one and otherwise by a multi-get. */
+    void getFromCopies(Http node, List<Shard> asked, String id, long maxStalenessMillis, Seen seen) {
+        String options = "?realtime=false&token=" + seen.token()
+                + (maxStalenessMillis == 0 ? "" : "&max_staleness=" + maxStalenessMillis + "ms");
+        ObjectNode body = Json.object();
+        asked.forEach(shard -> body.withArray("docs")
+                .addObject()
+                .put("_index", shard.index())
+                .put("_id", id)
+                .put("routing", shard.routing()));
+        Shard first = asked.getFirst();
+        Answer answer = asked.size() == 1
+                ? node.get("/%s/_doc/%s%s&routing=%s".formatted(first.index(), id, options, first.routing()))
+                : node.send("POST", "/_mget" + options, body.toString());
+        for (int i = 0; i < asked.size(); i++) {
+            JsonNode entry = answer.body().has("docs") ? answer.body().path("docs").required(i) : answer.body();
+            Call call = answer.call();
+            // An entry's error has no status. Of its documented types only one is a 429.
+            String error = answer.ok() ? Http.error(entry) : "";
+            if (!error.isEmpty())
+                call = new Call(call.node(), call.start(), call.end(), error.contains("rejected_execution") ? 429 : 503, error);
+            String shard = asked.get(i).name();
+            history.add(new Event.CopyGet(
+                    call,
+                    shard,
+                    id,
+                    maxStalenessMillis,
+                    seen.seqNos().getOrDefault(shard, -1L),
+                    entry.path("found").asBoolean() ? doc(entry) : null,
+                    answer.body().path("staleness_millis").asLong(-1)));
+        }
+    }
+
     /** @param all the shards of one index */
     boolean refresh(Http node, List<Shard> all) {
         Answer answer = node.send("POST", "/" + all.getFirst().index() + "/_refresh", "");

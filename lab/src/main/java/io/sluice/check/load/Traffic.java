@@ -78,6 +78,13 @@ final class Traffic {
         } else if (draw < 650) {
             client.write(node, anyChange(random), refresh);
         } else if (draw < 900) {
+            // It goes first, since an outage of the store holds the other one.
+            client.getFromCopies(
+                    node,
+                    random.nextInt(4) == 0 ? busy : List.of(shard),
+                    any(IDS, random),
+                    anyStaleness(random),
+                    random.nextBoolean() ? client.lastSeen() : Seen.NOTHING);
             client.get(node, shard, any(IDS, random));
         } else if (draw < 905 && mayOpenView) {
             searcher.searchLater(
@@ -111,7 +118,7 @@ final class Traffic {
                 ? null
                 : random.nextBoolean() ? node.name() : any(nodes, random).name();
         List<Shard> shards = pinned || random.nextBoolean() ? List.of(any(index, random)) : index;
-        long maxStalenessMillis = random.nextInt(5) > 0 ? 0 : any(List.of(2_000L, 20_000L, 300_000L, 300_000L), random);
+        long maxStalenessMillis = anyStaleness(random);
         Seen seen = random.nextInt(5) == 0 ? client.lastSeen() : Seen.NOTHING;
         Query query = new Query(
                 shards.stream().map(Shard::name).toList(),
@@ -121,6 +128,10 @@ final class Traffic {
                 seen.seqNos(),
                 false);
         searcher.search(node, shards, query, seen.token());
+    }
+
+    private static long anyStaleness(RandomGenerator random) {
+        return random.nextInt(5) > 0 ? 0 : any(List.of(2_000L, 20_000L, 300_000L, 300_000L), random);
     }
 
     /** Half come from a small set, so that they repeat across checkpoints. */

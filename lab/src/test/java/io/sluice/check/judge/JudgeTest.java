@@ -1,5 +1,6 @@
 package io.sluice.check.judge;
 
+import org.jspecify.annotations.Nullable;
 import static io.sluice.check.judge.Story.EMPTY;
 import static io.sluice.check.judge.Story.FIRST;
 import static io.sluice.check.judge.Story.NODE;
@@ -61,6 +62,30 @@ final class JudgeTest {
         assertThat(story.broken()).containsExactly(Rule.SUCCESSOR_HAS_ALL);
         story.acknowledge(9, change("third", Action.INDEX), "updated", new Revision(1, 2, 2));
         assertThat(story.broken()).contains(Rule.ONE_WRITE_PER_SEQ_NO);
+    }
+
+    @Test
+    void aGetFromACopyGoesByTheRulesOfSearches() {
+        Doc second = doc("second", 1, 2);
+        assertThat(withSecond().add(copyGet(7, 0, -1, FIRST, -1)).broken()).isEmpty();
+        assertThat(withSecond().add(copyGet(7, 0, -1, second, -1)).broken()).containsExactly(Rule.PUBLISHED_CHECKPOINT);
+        assertThat(withSecond().add(copyGet(7, 0, 1, FIRST, -1)).broken()).containsExactly(Rule.TOKEN_IS_HONOURED);
+        assertThat(withSecond().add(copyGet(7, 0, 0, null, -1)).broken()).containsExactly(Rule.TOKEN_IS_HONOURED);
+        assertThat(withSecond().add(copyGet(30, 0, -1, FIRST, -1)).broken()).containsExactly(Rule.SHOWS_OVERDUE_WRITES);
+        assertThat(withSecond().add(copyGet(30, 60_000, -1, FIRST, 25_000)).broken()).isEmpty();
+        assertThat(withSecond().add(copyGet(30, 60_000, -1, FIRST, 5_000)).broken()).containsExactly(Rule.HONEST_AGE);
+        Story refreshed = withSecond().add(new Event.Refresh(call(7, 200, ""), List.of(SHARD)));
+        assertThat(refreshed.add(copyGet(9, 0, -1, FIRST, -1)).broken()).containsExactly(Rule.REFRESH_IS_VISIBLE);
+    }
+
+    private static Event.CopyGet copyGet(double start, long askedMillis, long token, @Nullable Doc doc, long saidMillis) {
+        return new Event.CopyGet(call(start, doc == null ? 404 : 200, ""), SHARD, "a", askedMillis, token, doc, saidMillis);
+    }
+
+    @Test
+    void aLookupThatMissesAnAcknowledgedWrite() {
+        assertThat(new Story().add(new Event.Lookup(call(7, 200, ""), "2", List.of("2"))).broken()).isEmpty();
+        assertThat(new Story().add(new Event.Lookup(call(7, 200, ""), "2", List.of("1"))).broken()).containsExactly(Rule.GET_SEES_LATEST);
     }
 
     @Test
