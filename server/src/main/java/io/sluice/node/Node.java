@@ -150,6 +150,7 @@ final class Node {
                         priority,
                         meters),
                 Bucket.PART_BYTES);
+        bucket.allowLog(options.logRps);
         BucketCatalog storedCatalog = fibers.supply(new BucketOpener(
                         fibers, bucket, store.endpoints() + store.region(), disk, options.clusterUuid)::open)
                 .join();
@@ -353,9 +354,8 @@ final class Node {
         }
         IndexResolver resolver = new IndexResolver(catalog);
         DocumentEndpoints documents = new DocumentEndpoints(writes, resolver, admin.indexCreator(), schemas);
-        return Stream.of(
-                        admin.routes(),
-                        documents.routes(),
+        var search = new SearchEndpoints(searches, resolver, documents::source, writes::hasten, staleness::limit);
+        return Stream.of(admin.routes(), documents.routes(search.copyReads()),
                         new ByQueryEndpoints(
                                         new JobMeans(
                                                 writes,
@@ -366,8 +366,7 @@ final class Node {
                                                 memory),
                                         jobs)
                                 .routes(),
-                        new SearchEndpoints(searches, resolver, documents::source, writes::hasten, staleness::limit)
-                                .routes())
+                        search.routes())
                 .flatMap(List::stream)
                 .toList();
     }

@@ -1,5 +1,6 @@
 package io.sluice.write;
 
+import io.sluice.index.document.StoredDocument;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record Document(
         String id, Revision revision, @Nullable String routing, byte @Nullable [] source) {
+    public static Document of(StoredDocument stored) {
+        return new Document(
+                stored.id(),
+                new Revision(stored.version(), stored.seqNo(), stored.primaryTerm()),
+                stored.routing(),
+                stored.source());
+    }
+
     public static Document readFrom(Decoder in) {
         return new Document(in.string(), Revision.readFrom(in), in.optionalString(), in.optional(Decoder::bytes));
     }

@@ -32,12 +32,19 @@ public record NodeQuery(SearchContext task, List<ShardRef> shards, Share share, 
 
     public static NodeQuery decode(byte[] bytes, SearchBodies bodies) {
         Decoder in = new Decoder(bytes);
-        return new NodeQuery(
-                SearchContext.readFrom(in, bodies),
+        NodeQuery query = new NodeQuery(SearchContext.readFrom(in, bodies),
                 ShardRef.readAll(in),
                 in.choice(Share.values()),
                 Math.toIntExact(in.number()),
                 in.flag());
+        if (in.remaining() == 0) return query;
+        List<ShardRef> withIds = query.shards.stream().map(shard -> shard.reading(in.strings())).toList();
+        return new NodeQuery(query.task, withIds, query.share, query.countLimit, query.patient);
+    }
+
+    /** Whether it reads documents by their ids, and searches nothing. */
+    public boolean namesDocuments() {
+        return !shards.isEmpty() && !shards.getFirst().ids().isEmpty();
     }
 
     /** Whether later calls may need the views that answer this one, though no lease keeps them: a fetch, or the groups of collapsed hits. */
@@ -52,10 +59,8 @@ public record NodeQuery(SearchContext task, List<ShardRef> shards, Share share, 
     public byte[] encode() {
         Encoder out = new Encoder();
         task.writeTo(out);
-        return ShardRef.writeAll(shards, out)
-                .number(share.ordinal())
-                .number(countLimit)
-                .flag(patient)
-                .toBytes();
+        ShardRef.writeAll(shards, out).number(share.ordinal()).number(countLimit).flag(patient);
+        if (namesDocuments()) shards.forEach(shard -> out.strings(shard.ids()));
+        return out.toBytes();
     }
 }

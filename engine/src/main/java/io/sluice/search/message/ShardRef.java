@@ -15,14 +15,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param minSeqNo the operation that a token demands, or -1
  * @param pin the view that an earlier call left open, or null for a copy's current one
+ * @param ids the documents to read in place of searching, which every shard of a call has or none. From feature level 3
  */
 public record ShardRef(
         IndexRef index,
         int number,
         int rank,
         long minSeqNo,
-        @Nullable Pin pin) {
+        @Nullable Pin pin, List<String> ids) {
     public record Pin(String node, CheckpointId checkpoint) {}
+
+    public ShardRef(IndexRef index, int number, int rank, long minSeqNo, @Nullable Pin pin) {
+        this(index, number, rank, minSeqNo, pin, List.of());
+    }
+
+    ShardRef reading(List<String> wanted) {
+        return new ShardRef(index, number, rank, minSeqNo, pin, wanted);
+    }
 
     /** In place of a filter, for an index that an earlier shard of the list has given. */
     private static final String AS_BEFORE = "";

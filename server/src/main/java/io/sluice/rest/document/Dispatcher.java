@@ -1,5 +1,6 @@
 package io.sluice.rest.document;
 
+import io.sluice.rest.search.CopyReading;
 import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import io.sluice.failure.Errors;
@@ -147,6 +148,18 @@ final class Dispatcher {
     CompletableFuture<Token> getAfter(
             @Nullable Token presented, List<GetRequest> gets, boolean refreshFirst, MemoryClaim memory) {
         return resolver.covering(presented).thenCompose(_ -> get(gets, refreshFirst, memory));
+    }
+
+    CompletableFuture<Token> getFromCopies(
+            @Nullable Token presented, List<GetRequest> gets, boolean refreshFirst, CopyReading reading) {
+        IndexResolver names = resolver.forOneRequest();
+        return resolver.covering(presented)
+                .thenCompose(_ -> reading.begin())
+                .thenCompose(_ -> get(
+                        gets,
+                        name -> reading.lookUp(names, name),
+                        refreshFirst ? items -> afterRefresh(items, reading::read) : reading::read,
+                        MAX_REDIRECTS));
     }
 
     CompletableFuture<Token> get(List<GetRequest> gets, boolean refreshFirst, MemoryClaim memory) {

@@ -1,5 +1,7 @@
 package io.sluice.rest.document;
 
+import java.util.stream.Stream;
+import io.sluice.rest.search.CopyReads;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexCreator;
 import io.sluice.indices.IndexResolver;
@@ -24,7 +26,7 @@ public final class DocumentEndpoints {
     public DocumentEndpoints(WriteRouter router, IndexResolver resolver, IndexCreator creator, Schemas schemas) {
         dispatcher = new Dispatcher(router, resolver, creator, schemas);
         routes.addAll(new WriteEndpoints(dispatcher).routes());
-        routes.addAll(new GetEndpoints(dispatcher).routes());
+        
         routes.addAll(new PublishEndpoints(router, resolver).routes());
     }
 
@@ -40,7 +42,12 @@ public final class DocumentEndpoints {
         });
     }
 
+    /** For a node that is no part of a cluster, whose primaries answer every get. */
     public List<Route> routes() {
-        return List.copyOf(routes);
+        return routes(null);
+    }
+
+    public List<Route> routes(@Nullable CopyReads copies) {
+        return Stream.concat(routes.stream(), new GetEndpoints(dispatcher, copies).routes().stream()).toList();
     }
 }

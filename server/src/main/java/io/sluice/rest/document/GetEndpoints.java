@@ -1,5 +1,10 @@
 package io.sluice.rest.document;
 
+import io.sluice.write.Outcome;
+import io.sluice.failure.Errors;
+import io.sluice.binary.Formats;
+import io.sluice.rest.search.CopyReads;
+import io.sluice.rest.search.CopyReading;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
@@ -20,24 +25,42 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Get, exists, source and multi-get. The primary answers them all, whatever the {@code preference}. */
+/** Get, exists, source and multi-get. The primary answers a realtime one, whatever the {@code preference}, and any copy the others. */
 final class GetEndpoints {
     private static final int MAX_DOCS = 10_000;
     private static final int MAX_INLINE_BYTES = 256 << 10;
+    /** How often an answer that has grown too old to leave is read again. */
+    private static final int MAX_RETRIES = 2;
+
     private static final List<String> COMMON =
-            List.of("routing", "preference", "realtime", "refresh", "_source", "_source_includes", "_source_excludes");
+            List.of("routing", "preference", "realtime", "refresh", "token", "max_staleness", "_source", "_source_includes", "_source_excludes");
+
+    /** What an answer says besides its documents. */
+    private record Notes(@Nullable Token token, @Nullable Long stalenessMillis) {
+        DocumentAnswers.Fields after(DocumentAnswers.Fields fields) {
+            return out -> {
+                int status = fields.writeTo(out);
+                if (stalenessMillis != null) out.writeNumberField("staleness_millis", stalenessMillis);
+                return status;
+            };
+        }
+    }
+
+    private record Read(Token seen, CopyReading.Age age) {}
 
     private final Dispatcher dispatcher;
+    private final @Nullable CopyReads copies;
 
-    GetEndpoints(Dispatcher dispatcher) {
+    GetEndpoints(Dispatcher dispatcher, @Nullable CopyReads copies) {
         this.dispatcher = dispatcher;
+        this.copies = copies;
     }
 
     List<Route> routes() {
         return List.of(
                 route("get")
                         .on("GET HEAD", "/{index}/_doc/{id}")
-                        .params("version", "version_type", "stored_fields", "token")
+                        .params("version", "version_type", "stored_fields")
                         .to(this::get),
                 route("get_source")
                         .on("GET HEAD", "/{index}/_source/{id}")
@@ -45,7 +68,7 @@ final class GetEndpoints {
                         .to(this::source),
                 route("mget")
                         .on("GET POST", "/_mget", "/{index}/_mget")
-                        .params("stored_fields", "token")
+                        .params("stored_fields")
                         .body()
                         .failsByItem()
                         .to(this::multiGet));
@@ -58,7 +81,7 @@ final class GetEndpoints {
     private CompletableFuture<RestResponse> get(RestRequest request) {
         GetRequest get = new GetRequest(request);
         return send(
-                List.of(get), request, token -> DocumentAnswers.single(request.memory(), get, token, get::writeFields));
+                List.of(get), request, notes -> DocumentAnswers.single(request.memory(), get, notes.token(), notes.after(get::writeFields)));
     }
 
     private CompletableFuture<RestResponse> source(RestRequest request) {
@@ -69,8 +92,8 @@ final class GetEndpoints {
             if (error != null) throw error;
             Document found = get.found();
             if (found == null)
-                throw new SluiceException(
-                        404, "resource_not_found_exception", "Document not found [" + get.index + "]/[" + get.id + "]");
+                return RestResponse.json(404, Errors.body(new SluiceException(
+                        404, "resource_not_found_exception", "Document not found [" + get.index + "]/[" + get.id + "]")));
             return RestResponse.json(200, get.shown(Objects.requireNonNull(found.source())));
         });
     }
@@ -80,12 +103,11 @@ final class GetEndpoints {
         return send(
                 gets,
                 request,
-                token -> DocumentAnswers.object(request.memory(), token, out -> {
+                notes -> DocumentAnswers.object(request.memory(), notes.token(), notes.after(out -> {
                     out.writeArrayFieldStart("docs");
                     for (GetRequest get : gets) writeEntry(out, get);
                     out.writeEndArray();
-                    return 200;
-                }));
+                    return 200; })));
     }
 
     private static List<GetRequest> parse(RestRequest request) {
@@ -127,22 +149,62 @@ final class GetEndpoints {
     }
 
     private CompletableFuture<RestResponse> send(
-            List<GetRequest> gets, RestRequest request, Function<@Nullable Token, RestResponse> answer) {
-        boolean hiddenSource = request.flag("hidden_source", false);
-        if (hiddenSource && !request.user().role().includes(Role.WRITE))
+            List<GetRequest> gets, RestRequest request, Function<Notes, RestResponse> answer) {
+        if (request.flag("hidden_source", false) && !request.user().role().includes(Role.WRITE))
             throw new SluiceException(403, "security_exception", "[hidden_source] needs the " + Role.WRITE + " role");
-        Token presented = request.token();
+        boolean realtime = gets.getFirst().isRealtime();
+        if (request.has("max_staleness")) {
+            if (realtime) throw SluiceException.illegalArgument("[max_staleness] needs [realtime=false]");
+            Formats.requireLevel(Formats.TAGGED_LEVEL, "[max_staleness] on a get");
+        }
+        // A node of the last release would take the call for a search, so its primaries answer until every node is upgraded.
+        if (!realtime && copies != null && Formats.atLevel(Formats.TAGGED_LEVEL))
+            return fromCopies(copies, gets, request, answer, MAX_RETRIES);
         return dispatcher
-                .getAfter(presented, gets, request.flag("refresh", false), request.memory())
-                .thenCompose(token -> CompletableFuture.supplyAsync(
+                .getAfter(request.token(), gets, request.flag("refresh", false), request.memory())
+                .thenCompose(seen -> render(gets, request, seen, null, answer));
+    }
+
+    private CompletableFuture<RestResponse> fromCopies(
+            CopyReads reads, List<GetRequest> gets, RestRequest request, Function<Notes, RestResponse> answer, int retries) {
+        return reads.run(request, reading -> read(gets, request, reading))
+                .thenCompose(read -> render(gets, request, read.seen(), read.age().stalenessMillis(), answer)
+                        .thenApply(response -> response.withLastCheck(() -> {
+                            SluiceException tooOld = read.age().limit().passed();
+                            if (tooOld == null) return null;
+                            return retries > 0
+                                    ? fromCopies(reads, gets, request, answer, retries - 1)
+                                    : CompletableFuture.failedFuture(tooOld);
+                        })));
+    }
+
+    private CompletableFuture<Read> read(List<GetRequest> gets, RestRequest request, CopyReading reading) {
+        gets.forEach(GetRequest::begin);
+        return dispatcher
+                .getFromCopies(request.token(), gets, request.flag("refresh", false), reading)
+                .thenApply(seen -> {
+                    for (GetRequest get : gets) {
+                        if (get.outcome instanceof Outcome.Failed failed && reading.givesWayFor(failed.cause()))
+                            throw failed.cause();
+                    }
+                    return new Read(seen, reading.age());
+                });
+    }
+
+    private static CompletableFuture<RestResponse> render(
+            List<GetRequest> gets,
+            RestRequest request,
+            Token seen,
+            @Nullable Long stalenessMillis,
+            Function<Notes, RestResponse> answer) {
+        Token presented = request.token();
+        return CompletableFuture.supplyAsync(
                         () -> {
                             request.memory().spare(2L * gets.size() * DocumentRequest.ANSWER_BYTES);
-                            if (hiddenSource) gets.forEach(get -> get.shownSource = SourceFilter.ALL);
+                            if (request.flag("hidden_source", false)) gets.forEach(get -> get.shownSource = SourceFilter.ALL);
                             long working = 0;
                             for (GetRequest get : gets) working = get.claimWorkingMemory(request.memory(), working);
-                            return answer.apply(presented == null ? null : presented.merge(token));
-                        },
-                        threadFor(gets)));
+                            return answer.apply(new Notes(presented == null ? null : presented.merge(seen), stalenessMillis)); }, threadFor(gets));
     }
 
     /** Large sources are not filtered on the network thread that they arrived on. */

@@ -26,6 +26,7 @@ final class GetRequest extends DocumentRequest {
     private @Nullable List<String> storedFields;
     private @Nullable Schema schema;
     private @Nullable Long version;
+    private @Nullable String named;
 
     GetRequest(RestRequest request) {
         index = request.param("index");
@@ -72,6 +73,18 @@ final class GetRequest extends DocumentRequest {
     private static String text(String name, JsonNode value) {
         if (!value.isValueNode()) throw SluiceException.parsing("[" + name + "] must be a string or a number");
         return value.asText();
+    }
+
+    boolean isRealtime() {
+        return realtime;
+    }
+
+    /** Comes before each attempt, and takes it back to what the client sent. */
+    void begin() {
+        if (named == null) named = index;
+        index = named;
+        item = null;
+        outcome = null;
     }
 
     @Override

@@ -48,6 +48,10 @@ public final class SearchEndpoints {
         this.fixedViews = new FixedViewEndpoints(searches);
     }
 
+    public CopyReads copyReads() {
+        return new CopyReads(searches);
+    }
+
     public List<Route> routes() {
         List<Route> routes = new ArrayList<>(fixedViews.routes());
         routes.add(Route.named("search", Role.READ)

@@ -142,7 +142,7 @@ record Searches(
     }
 
     /** Of the oldest catalog that the search can use, for its scripts and pipelines as for its names. */
-    private CompletableFuture<Freshness> catalogLag(SearchParameters parameters) {
+    CompletableFuture<Freshness> catalogLag(SearchParameters parameters) {
         Duration accepted = parameters.maxStaleness();
         return accepted.toMillis() > Freshness.LIMIT_MILLIS
                 ? resolver.lookUp(_ -> resolver.lag(), accepted)
@@ -225,7 +225,7 @@ record Searches(
                     resolver.cached(),
                     shards,
                     preference,
-                    SwitchedTokens.maxAgeMillis(maxStaleness.toMillis(), token, targets, resolver.cached()),
+                    SwitchedTokens.maxAgeMillis(maxStaleness.toMillis(), token, targets.stream().map(IndexTarget::index), resolver.cached()),
                     null,
                     isMixed(body.request(), shards),
                     started);

@@ -1,5 +1,6 @@
 package io.sluice.rest.search;
 
+import java.util.stream.Stream;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.id.ShardId;
@@ -21,11 +22,11 @@ final class SwitchedTokens {
     private SwitchedTokens() {}
 
     /** How old a copy may be, for a search that would accept that much. */
-    static long maxAgeMillis(long acceptedMillis, Token token, List<IndexTarget> targets, Catalog catalog) {
+    static long maxAgeMillis(long acceptedMillis, Token token, Stream<IndexMetadata> targets, Catalog catalog) {
         if (acceptedMillis <= Freshness.LIMIT_MILLIS || token.seqNos().isEmpty()) return acceptedMillis;
         Set<String> written =
                 token.seqNos().keySet().stream().map(ShardId::indexUuid).collect(Collectors.toSet());
-        return targets.stream().anyMatch(target -> mayReplace(target.index(), written, catalog))
+        return targets.anyMatch(target -> mayReplace(target, written, catalog))
                 ? Freshness.LIMIT_MILLIS
                 : acceptedMillis;
     }

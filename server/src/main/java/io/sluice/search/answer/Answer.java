@@ -73,10 +73,15 @@ public record Answer(
         return new SearchInputs(this::oldestMillis, seen());
     }
 
-    public Rendered render() {
-        long limitMillis = style.staleness()
+    /** How old it may be when it leaves, if it is rendered now. */
+    public long ageLimitMillis() {
+        return style.staleness()
                 ? Math.min(search.task().maxAgeMillis(), oldestMillis() + LEAVING_MILLIS)
                 : search.task().maxAgeMillis();
+    }
+
+    public Rendered render() {
+        long limitMillis = ageLimitMillis();
         try {
             return new Rendered(write(limitMillis), () -> tooOld(limitMillis));
         } catch (IOException e) {
@@ -90,7 +95,8 @@ public record Answer(
                 .reduce(inputs.oldest().ageMillis(), Math::max);
     }
 
-    private @Nullable SluiceException tooOld(long limitMillis) {
+    /** As {@link AgeLimit#passed}. */
+    public @Nullable SluiceException tooOld(long limitMillis) {
         SluiceException oldCopy = gathered.tooOld(limitMillis);
         if (oldCopy != null) return oldCopy;
         if (style.staleness() && inputs.oldest().ageMillis() > limitMillis)

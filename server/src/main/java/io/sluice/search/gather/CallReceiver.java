@@ -40,7 +40,7 @@ public final class CallReceiver implements SearchHost {
             load.onSearched(shard.id(), CALL_NANOS / query.shards().size());
         long startNanos = System.nanoTime();
         return Cancellable.map(copies.query(query), answer -> {
-            listener.accept(query, System.nanoTime() - startNanos);
+            if (!query.namesDocuments()) listener.accept(query, System.nanoTime() - startNanos);
             return new Reply(expectedWait, answer);
         });
     }

@@ -20,7 +20,7 @@ public final class Renewal {
     /** What an answer should have left for being written and sent. A search that took less is simply made again. */
     public static final long MARGIN_MILLIS = 2_000;
 
-    static final SearchBody NOTHING =
+    public static final SearchBody NOTHING =
             new SearchBody("{\"size\":0,\"query\":{\"match_none\":{}}}".getBytes(StandardCharsets.UTF_8));
 
     private Renewal() {}

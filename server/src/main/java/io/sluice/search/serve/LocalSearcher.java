@@ -181,7 +181,9 @@ public final class LocalSearcher implements ShardSearcher {
         Share share = query.share() == Share.WHOLE && !refusals.isEmpty() ? Share.FETCH_ALL : query.share();
         // A hit shows its score, and a candidate has none before all shards have answered.
         if (share != Share.WHOLE && task.body().request().fusing() != null) share = Share.FETCH_LATER;
-        CompletableFuture<NodeResult> found = find(task, taken, share, query.countLimit());
+        CompletableFuture<NodeResult> found = query.namesDocuments()
+                ? run(SearchJobKind.ROUTED, task, taken, cancellation -> DocumentLookup.read(taken, cancellation))
+                : find(task, taken, share, query.countLimit());
         if (query.holdsViews() || (task.lease() == null && share == Share.FETCH_LATER))
             found = taken.holdForFetch(found, held);
         return Cancellable.map(found, nodeResult -> {
@@ -323,10 +325,13 @@ public final class LocalSearcher implements ShardSearcher {
         }
     }
 
-    /** The work holds the views itself, since it can outlast the caller that started it. */
     private <T> CompletableFuture<T> submit(
             SearchJobKind kind, SearchContext task, TakenViews taken, SearchThreads.Work<T> unbilled) {
-        SearchThreads.Work<T> work = accounting.of(unbilled, task, taken);
+        return run(kind, task, taken, accounting.of(unbilled, task, taken));
+    }
+
+    /** The work holds the views itself, since it can outlast the caller that started it. */
+    private <T> CompletableFuture<T> run(SearchJobKind kind, SearchContext task, TakenViews taken, SearchThreads.Work<T> work) {
         if (!taken.retain()) return CompletableFuture.failedFuture(new CancellationException());
         return threads.submit(
                 kind,

@@ -49,6 +49,10 @@ final class TakenViews {
         all.add(new Taken(ref, view, index, freshness));
     }
 
+    ShardRef ref(int position) {
+        return all.get(position).ref;
+    }
+
     /** @param spentMillis how long the call has been on this node */
     List<Served> served(SearchContext task, long spentMillis, LocalCopies copies) {
         List<Served> served = new ArrayList<>(all.size());

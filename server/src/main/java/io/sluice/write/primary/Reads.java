@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import io.sluice.write.PublishedDocuments;
 import io.sluice.index.ShardView;
 import io.sluice.index.document.MetadataFields;
 import io.sluice.index.document.StoredDocuments;
@@ -69,10 +70,7 @@ final class Reads {
     }
 
     static @Nullable Document findPublished(ShardView view, String id) throws IOException {
-        ScoreDoc[] hits = searcherOf(view).search(new TermQuery(new Term(MetadataFields.ID, id)), 1).scoreDocs;
-        return hits.length == 0
-                ? null
-                : ShardDocuments.from(new StoredDocuments(view.reader()).read(hits[0].doc, true));
+        return new PublishedDocuments(view.reader()).find(id);
     }
 
     /** A receipt holds no sources, so a repeated update gets its source only while the document is unchanged. */
@@ -92,9 +90,5 @@ final class Reads {
         return outcomes;
     }
 
-    private static IndexSearcher searcherOf(ShardView view) {
-        IndexSearcher searcher = new IndexSearcher(view.reader());
-        searcher.setQueryCache(null);
-        return searcher;
-    }
+    
 }
