@@ -47,7 +47,10 @@ final class SlowAndLostStoreIT {
         assertThat(search("node-1", "").status()).isEqualTo(503);
 
         assertThat(cluster.get("/items/_doc/1?realtime=false").status()).isEqualTo(503);
-        assertThat(cluster.get("/items/_doc/1?realtime=false&max_staleness=1m").ok().path("staleness_millis").asLong())
+        assertThat(cluster.get("/items/_doc/1?realtime=false&max_staleness=1m")
+                        .ok()
+                        .path("staleness_millis")
+                        .asLong())
                 .isBetween(18_000L, 60_000L);
 
         assertThat(setDefault("\"30m\"").ok().path("acknowledged").asBoolean()).isTrue();
@@ -58,7 +61,8 @@ final class SlowAndLostStoreIT {
             assertThat(search(node, "?max_staleness=10s").status()).isEqualTo(503);
             assertThat(cluster.callOn(node, "GET", "/_ready", "").status()).isEqualTo(200);
             assertThat(defaultOn(node)).isEqualTo("30m");
-            JsonNode page = cluster.callOn(node, "POST", "/items/_mget?realtime=false", "{\"ids\": [1, 2]}").ok();
+            JsonNode page = cluster.callOn(node, "POST", "/items/_mget?realtime=false", "{\"ids\": [1, 2]}")
+                    .ok();
             assertThat(page.path("docs").findValuesAsText("found")).containsExactly("true", "false");
             assertThat(page.path("staleness_millis").asLong()).isGreaterThan(18_000);
         }

@@ -33,7 +33,7 @@ public final class LogAllowance {
         return writes >= 1;
     }
 
-    /** @param stored false for a slot with no records, for which the head is read */
+    /** A slot with no records is not stored, and costs only a read of the head. */
     public void onSlot(boolean stored) {
         fill();
         writes = Math.max(0, writes - (stored ? 1 : READ));

@@ -355,7 +355,9 @@ final class Node {
         IndexResolver resolver = new IndexResolver(catalog);
         DocumentEndpoints documents = new DocumentEndpoints(writes, resolver, admin.indexCreator(), schemas);
         var search = new SearchEndpoints(searches, resolver, documents::source, writes::hasten, staleness::limit);
-        return Stream.of(admin.routes(), documents.routes(search.copyReads()),
+        return Stream.of(
+                        admin.routes(),
+                        documents.routes(search.copyReads()),
                         new ByQueryEndpoints(
                                         new JobMeans(
                                                 writes,

@@ -1,8 +1,8 @@
 package io.sluice.node;
 
-import io.sluice.blob.LogAllowance;
 import static io.sluice.option.Arguments.require;
 
+import io.sluice.blob.LogAllowance;
 import io.sluice.blob.s3.S3Options;
 import io.sluice.capacity.HeapPages;
 import io.sluice.capacity.LowPriority;
@@ -60,7 +60,8 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Option(
             names = "--log-rps",
-            description = "Up to this many log objects a second, on average, a client's writes need not wait for the log's beat.")
+            description =
+                    "Up to this many log objects a second, on average, a client's writes need not wait for the log's beat.")
     double logRps = LogAllowance.DEFAULT_PER_SECOND;
 
     @Option(

@@ -1,8 +1,8 @@
 package io.sluice.write;
 
-import io.sluice.index.document.StoredDocument;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.index.document.StoredDocument;
 import org.jspecify.annotations.Nullable;
 
 /**

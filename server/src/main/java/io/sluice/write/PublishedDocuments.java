@@ -29,7 +29,8 @@ public final class PublishedDocuments {
         BytesRef term = new BytesRef(id);
         for (LeafReaderContext segment : segments) {
             TermsEnum own = ids[segment.ord];
-            if (own == null) own = Terms.getTerms(segment.reader(), MetadataFields.ID).iterator();
+            if (own == null)
+                own = Terms.getTerms(segment.reader(), MetadataFields.ID).iterator();
             ids[segment.ord] = own;
             if (!own.seekExact(term)) continue;
             Bits live = segment.reader().getLiveDocs();

@@ -1,16 +1,16 @@
 package io.sluice.sim;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.Layout;
 import io.sluice.id.ShardId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -37,7 +37,8 @@ final class EarlySlotsTest {
     @Test
     void clientsThatWaitForEachAnswerDoNotWaitForTheBeat() {
         for (int clients : List.of(1, 2, 16)) {
-            assertThat(new Rig(400, 1 << 20, 10).writesPerSecond(clients, 5_000)).isGreaterThan(20.0 * clients);
+            assertThat(new Rig(400, 1 << 20, 10).writesPerSecond(clients, 5_000))
+                    .isGreaterThan(20.0 * clients);
             assertThat(new Rig(25, 1 << 20, 10).writesPerSecond(clients, 5_000)).isLessThan(10.5 * clients);
         }
     }
@@ -90,20 +91,20 @@ final class EarlySlotsTest {
         private long written;
 
         Rig(double share, long logBytes, double allowance) {
-        SimBucket bucket = new SimBucket();
-        List<SimNode> nodes = new ArrayList<>();
-        Promises promises = new Promises(world, bucket, nodes, List.of(SHARD));
-        bucket.observe(promises);
-        var settings = new SimNode.Settings(250, 2_000, 1 << 20, 1 << 20, logBytes);
-        node = new SimNode(world, "only", settings, bucket, new SimNetwork(world), promises, _ -> false);
-        nodes.add(node);
-        node.setRequestShare(share);
- node.run().context.bucket().allowLog(allowance);
-        node.run().fibers.deliver(0, () -> node.run().view.accept(layoutOf(node.name())));
-        world.runFor(3_000);
+            SimBucket bucket = new SimBucket();
+            List<SimNode> nodes = new ArrayList<>();
+            Promises promises = new Promises(world, bucket, nodes, List.of(SHARD));
+            bucket.observe(promises);
+            var settings = new SimNode.Settings(250, 2_000, 1 << 20, 1 << 20, logBytes);
+            node = new SimNode(world, "only", settings, bucket, new SimNetwork(world), promises, _ -> false);
+            nodes.add(node);
+            node.setRequestShare(share);
+            node.run().context.bucket().allowLog(allowance);
+            node.run().fibers.deliver(0, () -> node.run().view.accept(layoutOf(node.name())));
+            world.runFor(3_000);
 
-        clients = new Clients(world, nodes, promises, 0);
-        primary = Objects.requireNonNull(node.run().primaries.get(SHARD));
+            clients = new Clients(world, nodes, promises, 0);
+            primary = Objects.requireNonNull(node.run().primaries.get(SHARD));
         }
 
         CompletableFuture<Void> write() {

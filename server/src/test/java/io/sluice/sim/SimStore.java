@@ -33,7 +33,6 @@ public final class SimStore implements BlobStore {
         /** If it is above 0, every request takes so long. */
         public long fixedMillis;
 
-
         /** As MinIO does after a restart, it lists unfinished uploads only by their key. */
         boolean forgetsUploads;
 
@@ -190,8 +189,10 @@ public final class SimStore implements BlobStore {
 
     private <T> CompletableFuture<T> request(double medianMillis, Supplier<T> effect) {
         CompletableFuture<T> reply = new CompletableFuture<>();
-        long latency = faults.fixedMillis > 0 ? faults.fixedMillis : world.latency(medianMillis, medianMillis * 5) * (world.now() < faults.slowUntil ? 40 : 1)
-                + faults.addedMillis;
+        long latency = faults.fixedMillis > 0
+                ? faults.fixedMillis
+                : world.latency(medianMillis, medianMillis * 5) * (world.now() < faults.slowUntil ? 40 : 1)
+                        + faults.addedMillis;
         long arrival = world.random().nextLong(latency + 1);
         if (world.now() < faults.cutOffUntil) {
             fail(reply, TIMEOUT_MILLIS, Kind.UNKNOWN);

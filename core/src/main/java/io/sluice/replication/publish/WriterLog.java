@@ -430,7 +430,8 @@ final class WriterLog {
             synchronized (this) {
                 if (ended) return;
                 confirmedSlots = done.nextNumber();
-                if (awaitingReceipts.isEmpty() && uploading.isEmpty() && closed.isEmpty() && !open.needed) callers.onIdle();
+                if (awaitingReceipts.isEmpty() && uploading.isEmpty() && closed.isEmpty() && !open.needed)
+                    callers.onIdle();
             }
             Trace.LOG_CONFIRM.tookMillis(node.now() - done.answeredAt);
             done.onConfirmed.forEach(listener -> listener.accept(done.number));

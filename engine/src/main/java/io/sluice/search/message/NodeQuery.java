@@ -32,13 +32,15 @@ public record NodeQuery(SearchContext task, List<ShardRef> shards, Share share, 
 
     public static NodeQuery decode(byte[] bytes, SearchBodies bodies) {
         Decoder in = new Decoder(bytes);
-        NodeQuery query = new NodeQuery(SearchContext.readFrom(in, bodies),
+        NodeQuery query = new NodeQuery(
+                SearchContext.readFrom(in, bodies),
                 ShardRef.readAll(in),
                 in.choice(Share.values()),
                 Math.toIntExact(in.number()),
                 in.flag());
         if (in.remaining() == 0) return query;
-        List<ShardRef> withIds = query.shards.stream().map(shard -> shard.reading(in.strings())).toList();
+        List<ShardRef> withIds =
+                query.shards.stream().map(shard -> shard.reading(in.strings())).toList();
         return new NodeQuery(query.task, withIds, query.share, query.countLimit, query.patient);
     }
 
@@ -59,7 +61,10 @@ public record NodeQuery(SearchContext task, List<ShardRef> shards, Share share, 
     public byte[] encode() {
         Encoder out = new Encoder();
         task.writeTo(out);
-        ShardRef.writeAll(shards, out).number(share.ordinal()).number(countLimit).flag(patient);
+        ShardRef.writeAll(shards, out)
+                .number(share.ordinal())
+                .number(countLimit)
+                .flag(patient);
         if (namesDocuments()) shards.forEach(shard -> out.strings(shard.ids()));
         return out.toBytes();
     }

@@ -22,7 +22,8 @@ public record ShardRef(
         int number,
         int rank,
         long minSeqNo,
-        @Nullable Pin pin, List<String> ids) {
+        @Nullable Pin pin,
+        List<String> ids) {
     public record Pin(String node, CheckpointId checkpoint) {}
 
     public ShardRef(IndexRef index, int number, int rank, long minSeqNo, @Nullable Pin pin) {

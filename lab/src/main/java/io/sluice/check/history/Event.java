@@ -78,7 +78,14 @@ public sealed interface Event {
      * @param tokenSeqNo what its token demands of the shard, or -1
      * @param stalenessMillis as the answer says, or -1
      */
-    record CopyGet(Call call, String shard, String id, long maxStalenessMillis, long tokenSeqNo, @Nullable Doc doc, long stalenessMillis)
+    record CopyGet(
+            Call call,
+            String shard,
+            String id,
+            long maxStalenessMillis,
+            long tokenSeqNo,
+            @Nullable Doc doc,
+            long stalenessMillis)
             implements Event {
         public boolean answered() {
             return call.error().isEmpty() && (call.status() == 200 || call.status() == 404);

@@ -18,7 +18,8 @@ record CopyGetJudge(CopyGet get, WriteSequence ledger, Verdict verdict) {
         var history = ledger.historyOf(get.id());
         var then = history.floorEntry(least);
         Doc doc = get.doc();
-        if (doc != null) return doc.id().equals(get.id()) && (then == null || doc.revision().seqNo() >= then.getKey());
+        if (doc != null)
+            return doc.id().equals(get.id()) && (then == null || doc.revision().seqNo() >= then.getKey());
         if (then == null) return true;
         long end = get.call().end();
         long last = ledger.ceiling(least, end);

@@ -189,7 +189,9 @@ public final class Judge {
                 judge.judge(write, revision, ledger(write.change().shard()));
         }
         answered.forEach(search -> search.views().forEach(view -> judge.judge(search, view, ledger(view.shard()))));
-        all(Event.CopyGet.class).stream().filter(Event.CopyGet::answered).forEach(get -> judge.judge(get, ledger(get.shard())));
+        all(Event.CopyGet.class).stream()
+                .filter(Event.CopyGet::answered)
+                .forEach(get -> judge.judge(get, ledger(get.shard())));
         all(Event.Barrier.class).forEach(judge::judge);
         HealthyCopyJudge copies = new HealthyCopyJudge(bucket, all(Event.Overload.class), verdict, limits);
         healthyStretches().forEach(stretch -> copies.judge(stretch, answered));
@@ -225,7 +227,8 @@ public final class Judge {
             verdict.check(Rule.RECOVERS, audit.failure().isEmpty(), audit);
             verdict.keepHighest("recovery_ms", (audit.end() - audit.start()) / Limits.MILLI);
         }
-        ServiceJudge service = new ServiceJudge(all(Write.class), all(Get.class), all(Event.CopyGet.class), all(Search.class), verdict);
+        ServiceJudge service = new ServiceJudge(
+                all(Write.class), all(Get.class), all(Event.CopyGet.class), all(Search.class), verdict);
         all(Event.PlannedStop.class).forEach(service::judge);
         all(Event.Lame.class).forEach(service::judge);
         all(Event.Calm.class).forEach(calm -> service.judge(calm, all(Event.Overload.class)));

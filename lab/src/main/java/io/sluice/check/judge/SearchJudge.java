@@ -1,7 +1,7 @@
 package io.sluice.check.judge;
 
-import io.sluice.check.history.Event;
 import io.sluice.check.history.Documents;
+import io.sluice.check.history.Event;
 import io.sluice.check.history.Event.Action;
 import io.sluice.check.history.Event.Doc;
 import io.sluice.check.history.Event.Query;

@@ -1,8 +1,8 @@
 package io.sluice.check.judge;
 
-import io.sluice.check.history.Event.CopyGet;
 import io.sluice.check.history.Event.Call;
 import io.sluice.check.history.Event.Calm;
+import io.sluice.check.history.Event.CopyGet;
 import io.sluice.check.history.Event.Get;
 import io.sluice.check.history.Event.Lame;
 import io.sluice.check.history.Event.Overload;
@@ -15,7 +15,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** What must go on working in a healthy cluster, and through a fault that had one to itself. */
-record ServiceJudge(List<Write> writes, List<Get> gets, List<CopyGet> copyGets, List<Search> searches, Verdict verdict) {
+record ServiceJudge(
+        List<Write> writes, List<Get> gets, List<CopyGet> copyGets, List<Search> searches, Verdict verdict) {
     /** A primary that cannot publish still acknowledges for about 11 s, which shows nothing. */
     private static final long LAME_BUT_WRITING = 15 * Limits.SECOND;
 

@@ -78,8 +78,13 @@ record StoreJudge(BucketReplay bucket, List<Pause> pauses, Namesakes namesakes, 
         Call call = get.call();
         Event.Doc doc = get.doc();
         if (doc != null) {
-            long publishedAt = bucket.timeline(get.shard()).publishedAt(doc.revision().seqNo());
-            verdict.check(Rule.PUBLISHED_CHECKPOINT, !limits.before(call.end(), publishedAt), get, "published at " + publishedAt);
+            long publishedAt =
+                    bucket.timeline(get.shard()).publishedAt(doc.revision().seqNo());
+            verdict.check(
+                    Rule.PUBLISHED_CHECKPOINT,
+                    !limits.before(call.end(), publishedAt),
+                    get,
+                    "published at " + publishedAt);
         }
         CopyGetJudge judge = new CopyGetJudge(get, ledger, verdict);
         long asked = get.maxStalenessMillis() * Limits.MILLI;
@@ -112,8 +117,7 @@ record StoreJudge(BucketReplay bucket, List<Pause> pauses, Namesakes namesakes, 
         long limit = asked > 0 ? asked : Limits.STALENESS;
         long claimed = view.ageMillis() * Limits.MILLI;
         verdict.check(Rule.FRESH_ENOUGH, leastAge <= limit, search, "superseded at " + supersededAt);
-        LongFunction<Highwater.Mark> dueBefore =
-                age -> dueBefore(ledger, call, age);
+        LongFunction<Highwater.Mark> dueBefore = age -> dueBefore(ledger, call, age);
         Highwater.Mark overdue = dueBefore.apply(limit);
         verdict.check(Rule.SHOWS_OVERDUE_WRITES, overdue.value() <= view.maxSeqNo(), search, overdue);
         LongPredicate isBound =

@@ -33,10 +33,15 @@ final class LookupStory {
             String item = String.valueOf(version % ITEMS);
             // The version keeps an earlier try that lands late from undoing it.
             context.insist(
-                    "PUT", "/" + index + "/_doc/list?version_type=external_gte&version=" + version, "{'item': '" + item + "'}");
+                    "PUT",
+                    "/" + index + "/_doc/list?version_type=external_gte&version=" + version,
+                    "{'item': '" + item + "'}");
             Answer answer = StoryContext.search(context.anyNode(), index, query);
             if (answer.ok())
-                context.history.add(new Event.Lookup(answer.call(), item, List.copyOf(StoryContext.marks(answer).keySet())));
+                context.history.add(new Event.Lookup(
+                        answer.call(),
+                        item,
+                        List.copyOf(StoryContext.marks(answer).keySet())));
         }
     }
 }

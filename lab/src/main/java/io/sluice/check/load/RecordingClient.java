@@ -113,12 +113,14 @@ final class RecordingClient {
                 ? node.get("/%s/_doc/%s%s&routing=%s".formatted(first.index(), id, options, first.routing()))
                 : node.send("POST", "/_mget" + options, body.toString());
         for (int i = 0; i < asked.size(); i++) {
-            JsonNode entry = answer.body().has("docs") ? answer.body().path("docs").required(i) : answer.body();
+            JsonNode entry =
+                    answer.body().has("docs") ? answer.body().path("docs").required(i) : answer.body();
             Call call = answer.call();
             // An entry's error has no status. Of its documented types only one is a 429.
             String error = answer.ok() ? Http.error(entry) : "";
             if (!error.isEmpty())
-                call = new Call(call.node(), call.start(), call.end(), error.contains("rejected_execution") ? 429 : 503, error);
+                call = new Call(
+                        call.node(), call.start(), call.end(), error.contains("rejected_execution") ? 429 : 503, error);
             String shard = asked.get(i).name();
             history.add(new Event.CopyGet(
                     call,

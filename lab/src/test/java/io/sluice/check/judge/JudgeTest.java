@@ -1,6 +1,5 @@
 package io.sluice.check.judge;
 
-import org.jspecify.annotations.Nullable;
 import static io.sluice.check.judge.Story.EMPTY;
 import static io.sluice.check.judge.Story.FIRST;
 import static io.sluice.check.judge.Story.NODE;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Each rule on a history that breaks it, and where the line is fine, on its sound neighbour. */
@@ -72,20 +72,30 @@ final class JudgeTest {
         assertThat(withSecond().add(copyGet(7, 0, 1, FIRST, -1)).broken()).containsExactly(Rule.TOKEN_IS_HONOURED);
         assertThat(withSecond().add(copyGet(7, 0, 0, null, -1)).broken()).containsExactly(Rule.TOKEN_IS_HONOURED);
         assertThat(withSecond().add(copyGet(30, 0, -1, FIRST, -1)).broken()).containsExactly(Rule.SHOWS_OVERDUE_WRITES);
-        assertThat(withSecond().add(copyGet(30, 60_000, -1, FIRST, 25_000)).broken()).isEmpty();
-        assertThat(withSecond().add(copyGet(30, 60_000, -1, FIRST, 5_000)).broken()).containsExactly(Rule.HONEST_AGE);
+        assertThat(withSecond().add(copyGet(30, 60_000, -1, FIRST, 25_000)).broken())
+                .isEmpty();
+        assertThat(withSecond().add(copyGet(30, 60_000, -1, FIRST, 5_000)).broken())
+                .containsExactly(Rule.HONEST_AGE);
         Story refreshed = withSecond().add(new Event.Refresh(call(7, 200, ""), List.of(SHARD)));
         assertThat(refreshed.add(copyGet(9, 0, -1, FIRST, -1)).broken()).containsExactly(Rule.REFRESH_IS_VISIBLE);
     }
 
-    private static Event.CopyGet copyGet(double start, long askedMillis, long token, @Nullable Doc doc, long saidMillis) {
-        return new Event.CopyGet(call(start, doc == null ? 404 : 200, ""), SHARD, "a", askedMillis, token, doc, saidMillis);
+    private static Event.CopyGet copyGet(
+            double start, long askedMillis, long token, @Nullable Doc doc, long saidMillis) {
+        return new Event.CopyGet(
+                call(start, doc == null ? 404 : 200, ""), SHARD, "a", askedMillis, token, doc, saidMillis);
     }
 
     @Test
     void aLookupThatMissesAnAcknowledgedWrite() {
-        assertThat(new Story().add(new Event.Lookup(call(7, 200, ""), "2", List.of("2"))).broken()).isEmpty();
-        assertThat(new Story().add(new Event.Lookup(call(7, 200, ""), "2", List.of("1"))).broken()).containsExactly(Rule.GET_SEES_LATEST);
+        assertThat(new Story()
+                        .add(new Event.Lookup(call(7, 200, ""), "2", List.of("2")))
+                        .broken())
+                .isEmpty();
+        assertThat(new Story()
+                        .add(new Event.Lookup(call(7, 200, ""), "2", List.of("1")))
+                        .broken())
+                .containsExactly(Rule.GET_SEES_LATEST);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.sluice.rest.document;
 
-import io.sluice.rest.search.CopyReading;
 import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import io.sluice.failure.Errors;
@@ -11,6 +10,7 @@ import io.sluice.indices.IndexResolver;
 import io.sluice.indices.IndexTarget;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.rest.search.CopyReading;
 import io.sluice.write.Outcome;
 import io.sluice.write.message.Addressing;
 import io.sluice.write.route.HoldLimit;

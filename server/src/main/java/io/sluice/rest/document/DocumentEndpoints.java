@@ -1,7 +1,5 @@
 package io.sluice.rest.document;
 
-import java.util.stream.Stream;
-import io.sluice.rest.search.CopyReads;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexCreator;
 import io.sluice.indices.IndexResolver;
@@ -9,6 +7,7 @@ import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.Route;
+import io.sluice.rest.search.CopyReads;
 import io.sluice.write.Document;
 import io.sluice.write.route.WriteRouter;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every route of this package. */
@@ -26,7 +26,7 @@ public final class DocumentEndpoints {
     public DocumentEndpoints(WriteRouter router, IndexResolver resolver, IndexCreator creator, Schemas schemas) {
         dispatcher = new Dispatcher(router, resolver, creator, schemas);
         routes.addAll(new WriteEndpoints(dispatcher).routes());
-        
+
         routes.addAll(new PublishEndpoints(router, resolver).routes());
     }
 
@@ -48,6 +48,7 @@ public final class DocumentEndpoints {
     }
 
     public List<Route> routes(@Nullable CopyReads copies) {
-        return Stream.concat(routes.stream(), new GetEndpoints(dispatcher, copies).routes().stream()).toList();
+        return Stream.concat(routes.stream(), new GetEndpoints(dispatcher, copies).routes().stream())
+                .toList();
     }
 }

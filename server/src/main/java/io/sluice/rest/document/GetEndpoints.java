@@ -1,20 +1,20 @@
 package io.sluice.rest.document;
 
-import io.sluice.write.Outcome;
-import io.sluice.failure.Errors;
-import io.sluice.binary.Formats;
-import io.sluice.rest.search.CopyReads;
-import io.sluice.rest.search.CopyReading;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
+import io.sluice.failure.Errors;
 import io.sluice.id.Token;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
+import io.sluice.rest.search.CopyReading;
+import io.sluice.rest.search.CopyReads;
 import io.sluice.security.Role;
 import io.sluice.source.SourceFilter;
 import io.sluice.write.Document;
+import io.sluice.write.Outcome;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,8 +32,16 @@ final class GetEndpoints {
     /** How often an answer that has grown too old to leave is read again. */
     private static final int MAX_RETRIES = 2;
 
-    private static final List<String> COMMON =
-            List.of("routing", "preference", "realtime", "refresh", "token", "max_staleness", "_source", "_source_includes", "_source_excludes");
+    private static final List<String> COMMON = List.of(
+            "routing",
+            "preference",
+            "realtime",
+            "refresh",
+            "token",
+            "max_staleness",
+            "_source",
+            "_source_includes",
+            "_source_excludes");
 
     /** What an answer says besides its documents. */
     private record Notes(@Nullable Token token, @Nullable Long stalenessMillis) {
@@ -81,7 +89,9 @@ final class GetEndpoints {
     private CompletableFuture<RestResponse> get(RestRequest request) {
         GetRequest get = new GetRequest(request);
         return send(
-                List.of(get), request, notes -> DocumentAnswers.single(request.memory(), get, notes.token(), notes.after(get::writeFields)));
+                List.of(get),
+                request,
+                notes -> DocumentAnswers.single(request.memory(), get, notes.token(), notes.after(get::writeFields)));
     }
 
     private CompletableFuture<RestResponse> source(RestRequest request) {
@@ -92,8 +102,12 @@ final class GetEndpoints {
             if (error != null) throw error;
             Document found = get.found();
             if (found == null)
-                return RestResponse.json(404, Errors.body(new SluiceException(
-                        404, "resource_not_found_exception", "Document not found [" + get.index + "]/[" + get.id + "]")));
+                return RestResponse.json(
+                        404,
+                        Errors.body(new SluiceException(
+                                404,
+                                "resource_not_found_exception",
+                                "Document not found [" + get.index + "]/[" + get.id + "]")));
             return RestResponse.json(200, get.shown(Objects.requireNonNull(found.source())));
         });
     }
@@ -107,7 +121,8 @@ final class GetEndpoints {
                     out.writeArrayFieldStart("docs");
                     for (GetRequest get : gets) writeEntry(out, get);
                     out.writeEndArray();
-                    return 200; })));
+                    return 200;
+                })));
     }
 
     private static List<GetRequest> parse(RestRequest request) {
@@ -157,7 +172,8 @@ final class GetEndpoints {
             if (realtime) throw SluiceException.illegalArgument("[max_staleness] needs [realtime=false]");
             Formats.requireLevel(Formats.TAGGED_LEVEL, "[max_staleness] on a get");
         }
-        // A node of the last release would take the call for a search, so its primaries answer until every node is upgraded.
+        // A node of the last release would take the call for a search, so its primaries answer until every node is
+        // upgraded.
         if (!realtime && copies != null && Formats.atLevel(Formats.TAGGED_LEVEL))
             return fromCopies(copies, gets, request, answer, MAX_RETRIES);
         return dispatcher
@@ -166,9 +182,14 @@ final class GetEndpoints {
     }
 
     private CompletableFuture<RestResponse> fromCopies(
-            CopyReads reads, List<GetRequest> gets, RestRequest request, Function<Notes, RestResponse> answer, int retries) {
+            CopyReads reads,
+            List<GetRequest> gets,
+            RestRequest request,
+            Function<Notes, RestResponse> answer,
+            int retries) {
         return reads.run(request, reading -> read(gets, request, reading))
-                .thenCompose(read -> render(gets, request, read.seen(), read.age().stalenessMillis(), answer)
+                .thenCompose(read -> render(
+                                gets, request, read.seen(), read.age().stalenessMillis(), answer)
                         .thenApply(response -> response.withLastCheck(() -> {
                             SluiceException tooOld = read.age().limit().passed();
                             if (tooOld == null) return null;
@@ -199,12 +220,14 @@ final class GetEndpoints {
             Function<Notes, RestResponse> answer) {
         Token presented = request.token();
         return CompletableFuture.supplyAsync(
-                        () -> {
-                            request.memory().spare(2L * gets.size() * DocumentRequest.ANSWER_BYTES);
-                            if (request.flag("hidden_source", false)) gets.forEach(get -> get.shownSource = SourceFilter.ALL);
-                            long working = 0;
-                            for (GetRequest get : gets) working = get.claimWorkingMemory(request.memory(), working);
-                            return answer.apply(new Notes(presented == null ? null : presented.merge(seen), stalenessMillis)); }, threadFor(gets));
+                () -> {
+                    request.memory().spare(2L * gets.size() * DocumentRequest.ANSWER_BYTES);
+                    if (request.flag("hidden_source", false)) gets.forEach(get -> get.shownSource = SourceFilter.ALL);
+                    long working = 0;
+                    for (GetRequest get : gets) working = get.claimWorkingMemory(request.memory(), working);
+                    return answer.apply(new Notes(presented == null ? null : presented.merge(seen), stalenessMillis));
+                },
+                threadFor(gets));
     }
 
     /** Large sources are not filtered on the network thread that they arrived on. */

@@ -1,5 +1,6 @@
 package io.sluice.rest.search;
 
+import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.failure.Errors;
@@ -20,7 +21,6 @@ import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.serve.DocumentLookup;
-import io.sluice.capacity.Cancellable;
 import io.sluice.write.Outcome;
 import io.sluice.write.route.WriteRouter;
 import io.sluice.write.route.WriteRouter.Item;
@@ -95,8 +95,8 @@ public final class CopyReading {
                 .answers()
                 .to(search, new AnswerStyle(false, false, false, false, parameters.namesStaleness(), null));
         searches.refreshes().hastenFor(search, answer);
-        CompletableFuture<Map<Wanted, SluiceException>> failures = Cancellable.recover(
-                Cancellable.map(answer, found -> take(found, shards, outcomes)), failure -> {
+        CompletableFuture<Map<Wanted, SluiceException>> failures =
+                Cancellable.recover(Cancellable.map(answer, found -> take(found, shards, outcomes)), failure -> {
                     Map<Wanted, SluiceException> all = new LinkedHashMap<>();
                     shards.forEach(shard -> all.put(shard, Errors.explain(failure)));
                     return CompletableFuture.completedFuture(all);
@@ -104,7 +104,8 @@ public final class CopyReading {
         return Cancellable.then(failures, failed -> {
             List<CompletableFuture<Void>> again = new ArrayList<>();
             failed.forEach((shard, cause) -> {
-                // Only a search that needs every shard waits for a copy that is about to come. An overload is not added to.
+                // Only a search that needs every shard waits for a copy that is about to come. An overload is not added
+                // to.
                 if (shards.size() > 1 && cause.status() != 429) again.add(read(List.of(shard), outcomes));
                 else shard.places().forEach(place -> outcomes[place] = new Outcome.Failed(cause));
             });
@@ -123,7 +124,9 @@ public final class CopyReading {
         });
         answers.add(answer.restingOn(inputs));
         Map<Wanted, SluiceException> lacking = new LinkedHashMap<>();
-        answer.gathered().missing().forEach(it -> lacking.put(shards.get(it.shard().rank()), it.failure()));
+        answer.gathered()
+                .missing()
+                .forEach(it -> lacking.put(shards.get(it.shard().rank()), it.failure()));
         return lacking;
     }
 
@@ -147,7 +150,14 @@ public final class CopyReading {
                 searches.resolver().cached());
         return new ResolvedSearch(
                 new SearchContext(
-                        Renewal.NOTHING, started.wallMillis(), maxAgeMillis, false, null, null, false, request.caller()),
+                        Renewal.NOTHING,
+                        started.wallMillis(),
+                        maxAgeMillis,
+                        false,
+                        null,
+                        null,
+                        false,
+                        request.caller()),
                 refs,
                 preference,
                 shards.size() > 1,
@@ -159,7 +169,8 @@ public final class CopyReading {
     private Token seen() {
         Token seen = Token.EMPTY;
         if (parameters.request().token() == null) return seen;
-        for (Answer answer : answers) seen = seen.merge(answer.asPremises().seen().coveredBy(answer.catalogVersion()));
+        for (Answer answer : answers)
+            seen = seen.merge(answer.asPremises().seen().coveredBy(answer.catalogVersion()));
         return seen;
     }
 
@@ -167,16 +178,15 @@ public final class CopyReading {
     public Age age() {
         List<Answer> all = List.copyOf(answers);
         long[] limits = all.stream().mapToLong(Answer::ageLimitMillis).toArray();
-        return new Age(
-                parameters.namesStaleness() ? Arrays.stream(limits).max().orElse(0) : null, () -> {
-                    for (int i = 0; i < limits.length; i++) {
-                        SluiceException tooOld = all.get(i).tooOld(limits[i]);
-                        if (tooOld != null) return tooOld;
-                    }
-                    return null;
-                });
+        return new Age(parameters.namesStaleness() ? Arrays.stream(limits).max().orElse(0) : null, () -> {
+            for (int i = 0; i < limits.length; i++) {
+                SluiceException tooOld = all.get(i).tooOld(limits[i]);
+                if (tooOld != null) return tooOld;
+            }
+            return null;
+        });
     }
 
-    /** @param stalenessMillis what the answer says of its age, or null if it need not */
+    /** What the answer says of its age, or null if it need not say, and how old it may grow. */
     public record Age(@Nullable Long stalenessMillis, Answer.AgeLimit limit) {}
 }

@@ -21,6 +21,7 @@ public final class CopyReads {
         return searches.fallback()
                 .either(
                         () -> attempt.apply(new CopyReading(searches, asked, true)),
-                        () -> attempt.apply(new CopyReading(searches, new SearchParameters(request, limit, null), false)));
+                        () -> attempt.apply(
+                                new CopyReading(searches, new SearchParameters(request, limit, null), false)));
     }
 }

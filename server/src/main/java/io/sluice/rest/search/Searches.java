@@ -225,7 +225,11 @@ record Searches(
                     resolver.cached(),
                     shards,
                     preference,
-                    SwitchedTokens.maxAgeMillis(maxStaleness.toMillis(), token, targets.stream().map(IndexTarget::index), resolver.cached()),
+                    SwitchedTokens.maxAgeMillis(
+                            maxStaleness.toMillis(),
+                            token,
+                            targets.stream().map(IndexTarget::index),
+                            resolver.cached()),
                     null,
                     isMixed(body.request(), shards),
                     started);

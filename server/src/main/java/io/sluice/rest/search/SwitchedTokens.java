@@ -1,11 +1,9 @@
 package io.sluice.rest.search;
 
-import java.util.stream.Stream;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.id.ShardId;
 import io.sluice.id.Token;
-import io.sluice.indices.IndexTarget;
 import io.sluice.shard.Freshness;
 import io.sluice.write.FirstSeqNo;
 import io.sluice.write.Lineage;
@@ -13,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A token of a rebuild's source says nothing of the target's sequence numbers. The switch's refresh stands in for it, and that binds

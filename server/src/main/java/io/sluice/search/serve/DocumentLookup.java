@@ -23,8 +23,8 @@ public final class DocumentLookup {
     /** A document is encoded in a buffer that doubles and is copied. */
     private static final int COPIES = 4;
 
-    private static final Outcome TOO_MANY_BYTES = new Outcome.Failed(SluiceException.rejected(
-            "the documents that this request reads from one node come to over " + MOST_BYTES
+    private static final Outcome TOO_MANY_BYTES = new Outcome.Failed(
+            SluiceException.rejected("the documents that this request reads from one node come to over " + MOST_BYTES
                     + " bytes. This one was not read; ask for it again"));
 
     private DocumentLookup() {}
@@ -34,7 +34,8 @@ public final class DocumentLookup {
         long bytes = 0;
         for (int i = 0; i < taken.open.size(); i++) {
             ShardRef shard = taken.ref(i);
-            PublishedDocuments documents = new PublishedDocuments(taken.open.get(i).reader());
+            PublishedDocuments documents =
+                    new PublishedDocuments(taken.open.get(i).reader());
             out.number(shard.rank()).number(shard.ids().size());
             for (String id : shard.ids()) {
                 Outcome outcome = bytes > MOST_BYTES ? TOO_MANY_BYTES : outcomeOf(documents.find(id));

@@ -331,7 +331,8 @@ public final class LocalSearcher implements ShardSearcher {
     }
 
     /** The work holds the views itself, since it can outlast the caller that started it. */
-    private <T> CompletableFuture<T> run(SearchJobKind kind, SearchContext task, TakenViews taken, SearchThreads.Work<T> work) {
+    private <T> CompletableFuture<T> run(
+            SearchJobKind kind, SearchContext task, TakenViews taken, SearchThreads.Work<T> work) {
         if (!taken.retain()) return CompletableFuture.failedFuture(new CancellationException());
         return threads.submit(
                 kind,

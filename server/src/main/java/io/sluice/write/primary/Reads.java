@@ -1,24 +1,18 @@
 package io.sluice.write.primary;
 
-import io.sluice.write.PublishedDocuments;
 import io.sluice.index.ShardView;
-import io.sluice.index.document.MetadataFields;
-import io.sluice.index.document.StoredDocuments;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.write.Document;
 import io.sluice.write.MarkerKey;
 import io.sluice.write.MarkerScope;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
+import io.sluice.write.PublishedDocuments;
 import io.sluice.write.ReplacedOriginal;
 import io.sluice.write.Revision;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.index.Term;
-import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.ScoreDoc;
-import org.apache.lucene.search.TermQuery;
 import org.jspecify.annotations.Nullable;
 
 /** What a primary answers from its documents without changing them. */
@@ -89,6 +83,4 @@ final class Reads {
         }
         return outcomes;
     }
-
-    
 }

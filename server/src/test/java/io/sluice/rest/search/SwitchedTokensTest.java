@@ -46,7 +46,8 @@ final class SwitchedTokensTest {
                 .with(Lineage.descend(third, FirstSeqNo.beyond(third, index("items-4"))));
         Token token = Token.of(Map.of(new ShardId(written, 0), 7L));
         List<IndexTarget> targets = List.of(new IndexTarget(catalog.byUuid(searched), List.of()));
-        assertThat(SwitchedTokens.maxAgeMillis(ACCEPTED_MILLIS, token, targets.stream().map(IndexTarget::index), catalog))
+        assertThat(SwitchedTokens.maxAgeMillis(
+                        ACCEPTED_MILLIS, token, targets.stream().map(IndexTarget::index), catalog))
                 .isEqualTo(fresh ? Freshness.LIMIT_MILLIS : ACCEPTED_MILLIS);
     }
 }
