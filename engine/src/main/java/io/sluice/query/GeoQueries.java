@@ -42,7 +42,9 @@ record GeoQueries(QueryScope scope) {
         double metres = metres(options, "distance");
         if (metres <= 0) throw options.invalid("distance", "must be greater than zero");
         options.choice("distance_type", DistanceType.ARC);
-        return on(name, options, LatLonPoint.newDistanceQuery(name, centre.latitude(), centre.longitude(), metres));
+        String values =
+                scope.field(name) instanceof MappedGeoPoint places && places.isSortable() ? places.sortField() : null;
+        return on(name, options, new DistanceQuery(name, values, centre, metres));
     }
 
     /** A box whose left side is east of its right side crosses the date line. */

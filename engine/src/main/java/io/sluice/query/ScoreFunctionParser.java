@@ -71,13 +71,14 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope, NestedQueri
         float minScore = (float) options.number("min_score", Double.NEGATIVE_INFINITY);
         options.finish();
         scope.countClause();
-        return FunctionScoreQuery.boostedLast(new FunctionScoreQuery(
+        return new FunctionScoreQuery(
                 (function instanceof ScoreFunction.Scripted(SearchScript script, String _) && script.usesScore())
                                 || FunctionScoreQuery.hasMinimum(query)
                         ? query
                         : new ConstantScoreQuery(query),
                 new Scoring(List.of(part), Scoring.Fold.FIRST, Scoring.Blend.REPLACE, Float.POSITIVE_INFINITY),
-                minScore));
+                minScore,
+                true);
     }
 
     private ScoreFunction knnScore(JsonOptions script) {

@@ -2,9 +2,13 @@ package io.sluice.script;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.sluice.script.batch.DocNumbers;
+import io.sluice.script.batch.Expression;
 import io.sluice.script.compile.Compiler;
 import io.sluice.script.compile.Mistake;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** A script's source, compiled for one purpose. Threads share it. */
 public final class Compiled {
@@ -54,5 +58,10 @@ public final class Compiled {
 
     public boolean usesScore() {
         return result.usesScore();
+    }
+
+    /** Null if it must run for one document at a time. */
+    public @Nullable Expression inBatches(Map<String, ?> params, DocNumbers doc) {
+        return result.batchForm() == null ? null : result.batchForm().with(params, doc);
     }
 }

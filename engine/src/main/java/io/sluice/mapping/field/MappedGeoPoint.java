@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.document.LatLonDocValuesField;
 import org.apache.lucene.document.LatLonPoint;
+import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.util.SloppyMath;
 
 /** Places, which only the geo queries can find, and only their distance can sort. */
 public final class MappedGeoPoint extends MappedOpaque {
@@ -41,6 +43,19 @@ public final class MappedGeoPoint extends MappedOpaque {
     public String sortField() {
         if (!sortable) throw SluiceException.illegalArgument("Can't sort on " + this + " because it has no doc values");
         return name() + ".";
+    }
+
+    /** To the place that a doc value stands for. */
+    public static double metres(double latitude, double longitude, long place) {
+        return SloppyMath.haversinMeters(
+                latitude,
+                longitude,
+                GeoEncodingUtils.decodeLatitude((int) (place >> Integer.SIZE)),
+                GeoEncodingUtils.decodeLongitude((int) place));
+    }
+
+    public boolean isSortable() {
+        return sortable;
     }
 
     /** An object or an array comes as its JSON text. */

@@ -5,16 +5,17 @@ import io.sluice.mapping.field.GeoPoint;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.query.score.ScoreFunction.Curve;
+import io.sluice.query.script.DocInput;
+import io.sluice.script.batch.Expression;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
-import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.util.IOFunction;
-import org.apache.lucene.util.SloppyMath;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link ScoreFunction.Decay} by the metres from an origin to a document's nearest place. */
 public record DistanceDecay(
@@ -48,11 +49,13 @@ public record DistanceDecay(
         };
     }
 
+    @Override
+    public @Nullable Expression inBatches() {
+        Expression metres = new DocInput.Metres(field, origin.latitude(), origin.longitude()).expression();
+        return field.isSortable() ? curve.inBatches(field, metres, offset, scale, decay) : null;
+    }
+
     private double metresTo(long place) {
-        return SloppyMath.haversinMeters(
-                origin.latitude(),
-                origin.longitude(),
-                GeoEncodingUtils.decodeLatitude((int) (place >> Integer.SIZE)),
-                GeoEncodingUtils.decodeLongitude((int) place));
+        return MappedGeoPoint.metres(origin.latitude(), origin.longitude(), place);
     }
 }

@@ -1,5 +1,6 @@
 package io.sluice.query.score;
 
+import io.sluice.script.batch.Expression;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -18,13 +19,20 @@ import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.Weight;
 import org.jspecify.annotations.Nullable;
 
-/** A query rescored by functions. As in OpenSearch, a boost applies to the inner query's score, before the functions. */
+/** A query rescored by functions. As in OpenSearch, a boost applies to the inner query's score, before the functions, except in a {@code script_score}. */
 public final class FunctionScoreQuery extends Query {
     private final Query query;
     private final Scoring scoring;
     private final float minScore;
+    private final boolean boostsLast;
 
     public FunctionScoreQuery(Query query, Scoring scoring, float minScore) {
+        this(query, scoring, minScore, false);
+    }
+
+    /** @param boostsLast whether a boost around it multiplies its final score */
+    public FunctionScoreQuery(Query query, Scoring scoring, float minScore, boolean boostsLast) {
+        this.boostsLast = boostsLast;
         this.query = query;
         this.scoring = scoring;
         this.minScore = minScore;
@@ -45,6 +53,10 @@ public final class FunctionScoreQuery extends Query {
      */
     public static boolean hasMinimum(Query query) {
         return hasPart(query, part -> !part.keepsEveryMatch());
+    }
+
+    static boolean hasFunctions(Query query) {
+        return hasPart(query, _ -> true);
     }
 
     /** The query, such that a boost around it multiplies its final score. */
@@ -75,7 +87,7 @@ public final class FunctionScoreQuery extends Query {
 
     /** The same functions on another query. */
     public FunctionScoreQuery on(Query other) {
-        return new FunctionScoreQuery(other, scoring, minScore);
+        return new FunctionScoreQuery(other, scoring, minScore, boostsLast);
     }
 
     /** Those that say where a function applies. */
@@ -95,6 +107,21 @@ public final class FunctionScoreQuery extends Query {
 
     public Rescoring functions(IndexSearcher searcher) throws IOException {
         return new Rescoring(scoring, searcher);
+    }
+
+    /** Its final score from that of its query. Null if it must be computed for one document at a time. */
+    public @Nullable Expression inBatches() {
+        return scoring.inBatches();
+    }
+
+    /** Whether the most that its functions give is far above what nearly all documents get, so that skipping by it saves little. */
+    public boolean hasLooseBound() {
+        int varying = 0;
+        for (Scoring.Part part : scoring.parts()) {
+            if (part.function() instanceof ScoreFunction.Scripted) return true;
+            if (!(part.function() instanceof ScoreFunction.Constant)) varying++;
+        }
+        return varying > 1;
     }
 
     /** Null if every match must be scored. */
@@ -117,7 +144,7 @@ public final class FunctionScoreQuery extends Query {
     public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost) throws IOException {
         if (!scoreMode.needsScores() && keepsEveryMatch())
             return searcher.createWeight(searcher.rewrite(query), scoreMode, boost);
-        Weight inner = searcher.createWeight(searcher.rewrite(query), ScoreMode.COMPLETE, boost);
+        Weight inner = searcher.createWeight(searcher.rewrite(query), ScoreMode.COMPLETE, boostsLast ? 1 : boost);
         Rescoring functions = functions(searcher);
         return new Weight(this) {
             @Override
@@ -127,7 +154,8 @@ public final class FunctionScoreQuery extends Query {
                 return new ScorerSupplier() {
                     @Override
                     public Scorer get(long leadCost) throws IOException {
-                        return new FunctionScorer(matches.get(leadCost), functions.open(segment), minScore);
+                        return new FunctionScorer(
+                                matches.get(leadCost), functions.open(segment), minScore, boostsLast ? boost : 1);
                     }
 
                     @Override
@@ -169,7 +197,8 @@ public final class FunctionScoreQuery extends Query {
         return other instanceof FunctionScoreQuery that
                 && query.equals(that.query)
                 && scoring.equals(that.scoring)
-                && minScore == that.minScore;
+                && minScore == that.minScore
+                && boostsLast == that.boostsLast;
     }
 
     @Override

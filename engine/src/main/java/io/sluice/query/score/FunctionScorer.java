@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
 final class FunctionScorer extends Scorer {
     private final Scorer matches;
     private final Rescoring.Cursor functions;
+    private final float lastBoost;
     private final @Nullable TwoPhaseIterator confirmed;
     private int scoredDoc = -1;
     private float score;
 
-    FunctionScorer(Scorer matches, Rescoring.Cursor functions, float minScore) {
+    FunctionScorer(Scorer matches, Rescoring.Cursor functions, float minScore, float lastBoost) {
+        this.lastBoost = lastBoost;
         this.matches = matches;
         this.functions = functions;
         TwoPhaseIterator inner = matches.twoPhaseIterator();
@@ -23,7 +25,7 @@ final class FunctionScorer extends Scorer {
                 : new TwoPhaseIterator(inner == null ? matches.iterator() : inner.approximation()) {
                     @Override
                     public boolean matches() throws IOException {
-                        return (inner == null || inner.matches()) && score() >= minScore;
+                        return (inner == null || inner.matches()) && unboosted() >= minScore;
                     }
 
                     @Override
@@ -35,6 +37,10 @@ final class FunctionScorer extends Scorer {
 
     @Override
     public float score() throws IOException {
+        return unboosted() * lastBoost;
+    }
+
+    private float unboosted() throws IOException {
         int doc = docID();
         if (doc == scoredDoc) return score;
         scoredDoc = doc;

@@ -4,8 +4,12 @@ import io.sluice.error.SluiceException;
 import io.sluice.mapping.Descent;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.query.limit.RequestWork;
+import io.sluice.query.script.DocInput;
 import io.sluice.query.script.SearchScript;
 import io.sluice.query.script.SegmentScript;
+import io.sluice.script.batch.Curves;
+import io.sluice.script.batch.Expression;
+import io.sluice.script.batch.Operation;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
@@ -18,6 +22,7 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PointValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.util.IOFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A number for each document, which {@code function_score} folds into its score. Under a {@code min_score} Lucene also scores deleted documents and those of other levels, so a function that can fail knows its level, and gives those 0. */
 public interface ScoreFunction {
@@ -52,11 +57,20 @@ public interface ScoreFunction {
 
     Values open(LeafReader segment, IOFunction<String, Numbers> fields) throws IOException;
 
+    /** Its values for batches of live documents that are not nested. Null if it has none. */
+    default @Nullable Expression inBatches() {
+        return null;
+    }
+
     /** No document of the shard gets more. It is not a number if some document might get an error, or less than zero. */
     double most(IndexReader shard) throws IOException;
 
     /** Those that it reads. */
     List<String> namedFields();
+
+    private static Expression hasAny(MappedField field) {
+        return new DocInput.Count(field).expression().apply(Operation.SIGNUM);
+    }
 
     private static double valid(double value) {
         return value >= 0 && Double.isFinite(value) ? value : Double.NaN;
@@ -76,6 +90,11 @@ public interface ScoreFunction {
         @Override
         public Values open(LeafReader segment, IOFunction<String, Numbers> fields) {
             return (_, _) -> value;
+        }
+
+        @Override
+        public Expression inBatches() {
+            return Expression.constant(value);
         }
     }
 
@@ -104,6 +123,12 @@ public interface ScoreFunction {
                         "[script_score] must not produce negative scores or NaN, but got " + value);
             };
         }
+
+        @Override
+        public @Nullable Expression inBatches() {
+            Expression value = level.isEmpty() ? script.inBatches() : null;
+            return value == null ? null : value.apply(Operation.NOT_NEGATIVE);
+        }
     }
 
     enum Modifier {
@@ -130,6 +155,21 @@ public interface ScoreFunction {
                 case SQUARE -> value * value;
                 case SQRT -> Math.sqrt(value);
                 case RECIPROCAL -> 1 / value;
+            };
+        }
+
+        Expression apply(Expression value) {
+            return switch (this) {
+                case NONE -> value;
+                case LOG -> value.apply(Operation.LOG10);
+                case LOG1P -> value.plus(Expression.ONE).apply(Operation.LOG10);
+                case LOG2P -> value.plus(Expression.constant(2)).apply(Operation.LOG10);
+                case LN -> value.apply(Operation.LOG);
+                case LN1P -> value.apply(Operation.LOG1P);
+                case LN2P -> value.plus(Expression.ONE).apply(Operation.LOG1P);
+                case SQUARE -> value.times(value);
+                case SQRT -> value.apply(Operation.SQRT);
+                case RECIPROCAL -> Expression.ONE.over(value);
             };
         }
     }
@@ -184,6 +224,14 @@ public interface ScoreFunction {
                 return result;
             };
         }
+
+        @Override
+        public @Nullable Expression inBatches() {
+            if (!level.isEmpty()) return null;
+            Expression value = new DocInput.First(field).expression();
+            if (!Double.isNaN(missing)) value = hasAny(field).select(value, Expression.constant(missing));
+            return modifier.apply(value.times(Expression.constant(factor))).apply(Operation.NOT_NEGATIVE);
+        }
     }
 
     enum Curve {
@@ -199,6 +247,18 @@ public interface ScoreFunction {
                 case EXP -> scales -> Math.exp(logDecay * scales);
                 case LINEAR -> scales -> Math.max(0, 1 - (1 - decay) * scales);
             };
+        }
+
+        /** For the distance of the field's first value. A document with several is left unknown. */
+        Expression inBatches(MappedField field, Expression distance, double offset, double scale, double decay) {
+            Expression scales = Curves.scales(distance, Expression.constant(offset), Expression.constant(scale));
+            Expression fallen = switch (this) {
+                case GAUSS -> Curves.gauss(Expression.constant(decay), scales);
+                case EXP -> Curves.exponential(Expression.constant(decay), scales);
+                case LINEAR -> Curves.linear(Expression.constant(decay), scales);
+            };
+            Expression hasNone = new DocInput.Count(field).expression().not().apply(Operation.NOT_NEGATIVE);
+            return hasNone.select(Expression.ONE, fallen);
         }
     }
 
@@ -227,6 +287,15 @@ public interface ScoreFunction {
                     nearest = Math.min(nearest, Math.abs(field.decode(values.next()) - origin));
                 return fall.applyAsDouble(Math.max(0, nearest - offset) / scale);
             };
+        }
+
+        @Override
+        public Expression inBatches() {
+            Expression distance = new DocInput.First(field)
+                    .expression()
+                    .minus(Expression.constant(origin))
+                    .apply(Operation.ABS);
+            return curve.inBatches(field, distance, offset, scale, decay);
         }
     }
 }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One field's values in the current document. It is one class for every type, so that a script's calls of it are inlined. */
 final class DocField extends FieldValues {
-    private enum Kind {
+    enum Kind {
         WHOLE,
         DECIMAL,
         UNSIGNED,
@@ -82,7 +82,7 @@ final class DocField extends FieldValues {
         }
     }
 
-    private static Kind kindOf(MappedField field) {
+    static Kind kindOf(MappedField field) {
         if (field instanceof MappedGeoPoint) return Kind.PLACE;
         return switch (field.requireDocValues()) {
             case KEYWORD, NONE -> Kind.TEXT;

@@ -7,6 +7,7 @@ import io.sluice.script.Compiled;
 import io.sluice.script.JsonValues;
 import io.sluice.script.Purpose;
 import io.sluice.script.Script;
+import io.sluice.script.batch.Expression;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
@@ -96,6 +97,11 @@ public final class SearchScript {
             case Collection<?> values -> values.stream().flatMap(SearchScript::textsIn);
             case null, default -> Stream.empty();
         };
+    }
+
+    /** Null if it must run for one document at a time. */
+    public @Nullable Expression inBatches() {
+        return usesSource() ? null : compiled.inBatches(params, new SchemaNumbers(schema));
     }
 
     /** The listener is told of further memory, or of none, and throws to stop the script. */

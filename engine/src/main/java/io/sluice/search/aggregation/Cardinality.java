@@ -3,14 +3,17 @@ package io.sluice.search.aggregation;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.json.JsonOptions;
+import io.sluice.search.column.MatchBatch;
+import io.sluice.search.column.SegmentColumns;
+import io.sluice.search.column.TermIds;
 import io.sluice.search.syntax.Options;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.function.ToDoubleFunction;
+import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.BitMixer;
 import org.apache.lucene.internal.hppc.LongHashSet;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 
 /** The number of distinct values: a set of their hashes while it is small, and a HyperLogLog sketch after that. */
@@ -42,13 +45,41 @@ final class Cardinality implements Aggregation {
     @Override
     public Binding bind(Scope scope) {
         Column column = source.column(scope);
-        return segment -> {
-            Column.Cursor values = column.open(segment);
-            return (doc, tally) -> {
-                for (int left = values.advance(doc); left > 0; left--)
-                    ((Distinct) tally).addHash(hash(values.nextKey()));
-            };
-        };
+        SegmentColumns.Keywords inMemory = column instanceof KeywordColumn keywords ? keywords.packed(scope) : null;
+        return segment -> new Values(column, inMemory, segment);
+    }
+
+    /** It opens the segment's file only if the field is not in memory. */
+    private static final class Values implements Reader {
+        private final Column column;
+        private final SegmentColumns.@Nullable Keywords inMemory;
+        private final LeafReaderContext segment;
+        private SegmentColumns.@Nullable Terms packed;
+        private Column.@Nullable Cursor file;
+
+        Values(Column column, SegmentColumns.@Nullable Keywords inMemory, LeafReaderContext segment) {
+            this.column = column;
+            this.inMemory = inMemory;
+            this.segment = segment;
+        }
+
+        @Override
+        public void collect(int doc, Tally tally) throws IOException {
+            if (file == null) file = column.open(segment);
+            for (int left = file.advance(doc); left > 0; left--) ((Distinct) tally).addHash(hash(file.nextKey()));
+        }
+
+        @Override
+        public boolean tookAll(MatchBatch batch, Tally tally) throws IOException {
+            if (packed == null && inMemory != null) packed = inMemory.in(segment.reader(), batch.size());
+            if (packed == null) return false;
+            Distinct distinct = (Distinct) tally;
+            long[] hashes = packed.dictionary().hashes();
+            int lacking = packed.column().forEachId(batch, id -> distinct.addHash(hashes[id]));
+            String missing = ((KeywordColumn) column).missing();
+            if (lacking > 0 && missing != null) distinct.addHash(hash(missing));
+            return true;
+        }
     }
 
     private static long hash(Object key) {
@@ -56,7 +87,7 @@ final class Cardinality implements Aggregation {
             case Long whole -> BitMixer.mix64(whole);
             case BigInteger large -> BitMixer.mix64(large.longValue());
             case Double fraction -> BitMixer.mix64(Double.doubleToLongBits(fraction));
-            default -> StringHelper.murmurhash3_x64_128(new BytesRef((String) key))[0];
+            default -> TermIds.hashOf(new BytesRef((String) key));
         };
     }
 
@@ -99,7 +130,7 @@ final class Cardinality implements Aggregation {
             double inverses = 0;
             int untouched = 0;
             for (byte rank : registers) {
-                inverses += Math.scalb(1.0, -rank);
+                inverses += Double.longBitsToDouble((long) (Double.MAX_EXPONENT - rank) << (Double.PRECISION - 1));
                 if (rank == 0) untouched++;
             }
             // The harmonic mean overestimates until the registers fill, so the empty ones are counted until then.

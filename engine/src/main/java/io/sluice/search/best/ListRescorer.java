@@ -2,7 +2,6 @@ package io.sluice.search.best;
 
 import io.sluice.query.score.FunctionLimits;
 import io.sluice.query.score.FunctionScoreQuery;
-import io.sluice.query.score.Rescoring;
 import io.sluice.query.score.ScoreBound;
 import io.sluice.search.column.Thresholds;
 import io.sluice.search.match.Condition;
@@ -10,7 +9,6 @@ import io.sluice.search.match.Conditions;
 import io.sluice.search.match.MatchHint;
 import io.sluice.search.match.NumberRange;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
@@ -30,10 +28,14 @@ final class ListRescorer implements ListScorer {
     private final ListScorer words;
     private final FunctionScoreQuery query;
     private final Conditions shard;
-    private final Rescoring functions;
+    private final ListedFunctions functions;
     private @Nullable FunctionLimits limits;
     private long docsBeforeBounding;
     private float least;
+
+    /** The minimum competitive score, even if the functions have no bound. */
+    private float bar;
+
     private float leastOfWords = Float.NEGATIVE_INFINITY;
 
     /** What a document's field must give, however well its words score. It may be that of a lower minimum competitive score. */
@@ -41,16 +43,25 @@ final class ListRescorer implements ListScorer {
 
     private float barOfFloor;
     private float[] scores = {};
+    private float[] ofHopeful = {};
     private int[] aboveFloor = {};
     private int[] hopeful = {};
+    private int[] places = {};
 
     ListRescorer(ListScorer words, FunctionScoreQuery query, Conditions shard) throws IOException {
         this.words = words;
         this.query = query;
         this.shard = shard;
-        this.functions = query.functions(shard.searcher());
+        this.functions = new ListedFunctions(query, shard);
         this.docsBeforeBounding = Thresholds.size(
                 DOCS_A_BOUND * shard.searcher().getLeafContexts().size(), 0);
+    }
+
+    /** One that may be asked about documents which the words do not match. */
+    static ListRescorer probing(ListScorer words, FunctionScoreQuery query, Conditions shard) throws IOException {
+        ListRescorer scorer = new ListRescorer(words, query, shard);
+        scorer.leastOfWords = 0;
+        return scorer;
     }
 
     private FunctionLimits limits() throws IOException {
@@ -59,7 +70,8 @@ final class ListRescorer implements ListScorer {
     }
 
     @Override
-    public void raiseBar(float bar) throws IOException {
+    public void raiseBar(float raised) throws IOException {
+        bar = raised;
         ScoreBound bound = limits == null && docsBeforeBounding > 0 ? null : limits().bound();
         if (bound == null || mayOverflow(bound)) return;
         least = bar;
@@ -77,11 +89,11 @@ final class ListRescorer implements ListScorer {
 
     @Override
     public @Nullable Condition contenders() throws IOException {
-        if (!(words instanceof FormulaScorer terms)) return null;
+        if (least == 0 || !(words instanceof FormulaScorer terms)) return null;
         float most = terms.most();
         float usual = USUAL_SHARE * most;
 
-        boolean twoTiers = least > 0 && usual > leastOfWords && limits().risesWithAField();
+        boolean twoTiers = usual > leastOfWords && limits().risesWithAField();
         Condition lower = twoTiers ? scoringBetween(terms, leastOfWords, usual) : null;
         Condition upper = twoTiers ? scoringBetween(terms, usual, most) : null;
         return lower == null || upper == null
@@ -92,7 +104,7 @@ final class ListRescorer implements ListScorer {
     /** At least the contenders whose words score from one amount to another. The less that is, the more their field must give. */
     private @Nullable Condition scoringBetween(FormulaScorer terms, float low, float high) throws IOException {
         Condition byWords = terms.reaching(low);
-        FunctionLimits.Floor needed = byWords == null || least == 0 ? null : limits().floorFor(least, high);
+        FunctionLimits.Floor needed = byWords == null ? null : limits().floorFor(least, high);
         if (byWords == null || needed == null) return byWords;
         NumberRange range = new NumberRange(needed.field(), needed.docValue(), Long.MAX_VALUE);
         return new Condition.Hinted(byWords, new MatchHint.Values(range, shard.columns()));
@@ -129,26 +141,56 @@ final class ListRescorer implements ListScorer {
     }
 
     private Cursor openForAll(LeafReaderContext segment) throws IOException {
-        Cursor inner = words.open(segment);
-        List<ListedNumbers> fields = new ArrayList<>(1);
-        Rescoring.Cursor outer = functions.open(segment, field -> {
-            fields.add(new ListedNumbers(segment.reader(), field, shard.columns()));
-            return fields.getLast();
-        });
+        ListedFunctions.Cursor outer = functions.open(segment);
+        boolean needsWords = functions.needsScores() || leastOfWords >= 0;
+        Cursor inner = needsWords ? words.open(segment) : null;
         return (docs, size) -> {
             docsBeforeBounding -= size;
-            float[] ofWords = inner.score(docs, size);
             scores = ArrayUtil.grow(scores, size);
+            ofHopeful = ArrayUtil.grow(ofHopeful, size);
             hopeful = ArrayUtil.growNoCopy(hopeful, size);
-            int count = 0;
-            for (int i = 0; i < size; i++) {
-                hopeful[count] = docs[i];
-                count += ofWords[i] < leastOfWords ? 0 : 1;
-            }
-            for (ListedNumbers field : fields) field.load(hopeful, count);
-            for (int i = 0; i < size; i++)
-                scores[i] = ofWords[i] < leastOfWords ? Formula.ABSENT : outer.score(docs[i], ofWords[i]);
+            places = ArrayUtil.growNoCopy(places, size);
+            if (inner == null) return withoutWords(docs, size, outer);
+            // A floor has told already all that a single function could.
+            int count =
+                    bar > 0 && functions.boundsEach() && query.hasLooseBound() && words instanceof FormulaScorer terms
+                            ? functionsFirst(docs, size, terms.most(), inner, outer)
+                            : wordsFirst(docs, size, inner, outer);
+            if (count > 0) outer.finish(hopeful, ofHopeful, count, leastOfWords);
+            Arrays.fill(scores, 0, size, Formula.ABSENT);
+            for (int i = 0; i < count; i++) scores[places[i]] = ofHopeful[i];
             return scores;
         };
+    }
+
+    private float[] withoutWords(int[] docs, int size, ListedFunctions.Cursor outer) throws IOException {
+        Arrays.fill(scores, 0, size, 0);
+        outer.begin(docs, size);
+        outer.finish(docs, scores, size, 0);
+        return scores;
+    }
+
+    /** Lists the hopeful documents with their places and their words' scores, and returns how many they are. */
+    private int wordsFirst(int[] docs, int size, Cursor inner, ListedFunctions.Cursor outer) throws IOException {
+        float[] ofWords = inner.score(docs, size);
+        int count = 0;
+        for (int i = 0; i < size; i++) {
+            places[count] = i;
+            hopeful[count] = docs[i];
+            ofHopeful[count] = ofWords[i];
+            count += ofWords[i] < leastOfWords ? 0 : 1;
+        }
+        if (count > 0) outer.begin(hopeful, count);
+        return count;
+    }
+
+    /** Likewise. Functions differ far more between documents than words do, so few are left whose words must be scored. */
+    private int functionsFirst(int[] docs, int size, float most, Cursor inner, ListedFunctions.Cursor outer)
+            throws IOException {
+        outer.begin(docs, size);
+        int count = outer.keepReaching(bar, most, size, places);
+        for (int i = 0; i < count; i++) hopeful[i] = docs[places[i]];
+        if (count > 0) System.arraycopy(inner.score(hopeful, count), 0, ofHopeful, 0, count);
+        return count;
     }
 }

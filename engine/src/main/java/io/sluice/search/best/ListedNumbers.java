@@ -1,5 +1,7 @@
 package io.sluice.search.best;
 
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.query.score.ScoreFunction;
 import io.sluice.search.column.PackedNumbers;
 import io.sluice.search.column.SegmentColumns;
@@ -20,6 +22,9 @@ public final class ListedNumbers implements ScoreFunction.Numbers {
     private long[] codes = {};
     private int at;
 
+    /** Without a column, how many values each has after {@link #loadFirsts}. The codes are then doc values. */
+    private int[] counts = {};
+
     public ListedNumbers(LeafReader segment, String field, SegmentColumns columns) {
         this.segment = segment;
         this.field = field;
@@ -34,6 +39,45 @@ public final class ListedNumbers implements ScoreFunction.Numbers {
         at = 0;
         codes = ArrayUtil.growNoCopy(codes, size);
         for (int i = 0; i < size; i++) codes[i] = column.codeOf(listed[i]);
+    }
+
+    /** In place of {@link #load}, for the methods that answer for all of the documents at once. */
+    public void loadFirsts(int[] listed, int size) throws IOException {
+        load(listed, size);
+        if (column != null) return;
+        codes = ArrayUtil.growNoCopy(codes, size);
+        counts = ArrayUtil.growNoCopy(counts, size);
+        for (int i = 0; i < size; i++) {
+            counts[i] = moveTo(listed[i]);
+            if (counts[i] > 0) codes[i] = next();
+        }
+    }
+
+    /** How many values each has, or {@code none}. */
+    public void counts(int size, double none, double[] out) {
+        long[] found = codes;
+        if (column == null) for (int i = 0; i < size; i++) out[i] = counts[i];
+        else for (int i = 0; i < size; i++) out[i] = (double) ((found[i] | -found[i]) >>> 63);
+        if (none != 0) for (int i = 0; i < size; i++) out[i] = out[i] == 0 ? none : out[i];
+    }
+
+    /** The lowest value of each, or NaN. */
+    void firsts(MappedField mapped, int size, double[] out) {
+        for (int i = 0; i < size; i++) out[i] = has(i) ? mapped.decode(first(i)) : Double.NaN;
+    }
+
+    /** From a place to the first of each, or NaN. */
+    public void metres(double latitude, double longitude, int size, double[] out) {
+        for (int i = 0; i < size; i++)
+            out[i] = has(i) ? MappedGeoPoint.metres(latitude, longitude, first(i)) : Double.NaN;
+    }
+
+    private boolean has(int place) {
+        return column != null ? codes[place] != PackedNumbers.NO_CODE : counts[place] > 0;
+    }
+
+    private long first(int place) {
+        return column != null ? column.docValue(codes[place]) : codes[place];
     }
 
     /** Lists those of the ascending documents that may have at least this doc value, and returns how many they are. */

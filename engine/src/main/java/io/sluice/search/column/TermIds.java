@@ -3,6 +3,7 @@ package io.sluice.search.column;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefHash;
+import org.apache.lucene.util.StringHelper;
 
 /**
  * Numbers the terms of one field across all its segments and shards on this node, so that their counts add up in one array.
@@ -14,6 +15,7 @@ public final class TermIds {
 
     private final BytesRefHash terms = new BytesRefHash();
     private volatile long[] beginnings = {};
+    private volatile long[] hashes = {};
     private volatile boolean dropped;
 
     /** Columns name it by this, so that they do not keep it alive. */
@@ -37,12 +39,25 @@ public final class TermIds {
                     grown[found + 1] << Byte.SIZE | (i < term.length ? term.bytes[term.offset + i] & 0xFF : 0);
         grown[found + 1] ^= Long.MIN_VALUE;
         beginnings = grown;
+        long[] more = ArrayUtil.grow(hashes, found + 2);
+        more[found + 1] = hashOf(term);
+        hashes = more;
         return found + 1;
     }
 
     /** A term's first bytes as a number. Of two terms, the one with the lower number comes first. */
     public long beginning(int id) {
         return beginnings[id];
+    }
+
+    /** It is the same on every node. */
+    public static long hashOf(BytesRef term) {
+        return StringHelper.murmurhash3_x64_128(term)[0];
+    }
+
+    /** {@link #hashOf} each term so far, by its id. They must not be changed. */
+    public long[] hashes() {
+        return hashes;
     }
 
     /** {@link #NONE} if it has none. */
@@ -55,6 +70,6 @@ public final class TermIds {
     }
 
     synchronized long bytes() {
-        return terms.ramBytesUsed() + (long) Long.BYTES * beginnings.length;
+        return terms.ramBytesUsed() + (long) Long.BYTES * (beginnings.length + hashes.length);
     }
 }

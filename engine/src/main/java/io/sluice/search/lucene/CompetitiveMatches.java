@@ -171,6 +171,16 @@ final class CompetitiveMatches implements MatchSink {
         waiting = 0;
     }
 
+    /** Whether the collector has been shown every match. */
+    boolean showedAll() {
+        return best.size() < wanted;
+    }
+
+    /** Whether it has been shown every match that comes before the shown one with this first sort value. */
+    boolean showedAllUpTo(Object value) {
+        return firstKey != null && firstKey.of(value) <= bar;
+    }
+
     /** How many matches it has been given. */
     long seen() {
         return seen;

@@ -5,6 +5,7 @@ import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.GeoPoint;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
+import io.sluice.search.best.ListedNumbers;
 import io.sluice.search.request.DistanceFrom;
 import io.sluice.search.request.SortKey;
 import java.io.IOException;
@@ -20,26 +21,28 @@ import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.FieldComparator;
-import org.apache.lucene.search.FieldComparatorSource;
 import org.apache.lucene.search.LeafFieldComparator;
 import org.apache.lucene.search.Pruning;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.comparators.DoubleComparator;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.NumericUtils;
 import org.apache.lucene.util.SloppyMath;
 import org.jspecify.annotations.Nullable;
 
 /** A sort by the distance of a document's places from some origins. As in OpenSearch, one without a place is infinitely far. */
-final class DistanceSort extends FieldComparatorSource {
+final class DistanceSort extends FirstKey.Source {
     private final DistanceFrom from;
     private final SortKey.Mode mode;
+    private final boolean descending;
 
     /** Null if the field is unmapped. */
     private final @Nullable MappedGeoPoint field;
 
     private final String valuesField;
 
-    private DistanceSort(DistanceFrom from, SortKey.Mode mode, @Nullable MappedGeoPoint field) {
+    private DistanceSort(DistanceFrom from, SortKey.Mode mode, boolean descending, @Nullable MappedGeoPoint field) {
+        this.descending = descending;
         this.from = from;
         this.mode = mode;
         this.field = field;
@@ -56,7 +59,7 @@ final class DistanceSort extends FieldComparatorSource {
             throw SluiceException.illegalArgument("a sort by [_geo_distance] needs a geo_point, and not " + field);
         if (key.mode() == SortKey.Mode.SUM)
             throw SluiceException.illegalArgument("sort_mode [sum] isn't supported for sorting by geo distance");
-        DistanceSort sort = new DistanceSort(from, key.mode(), (MappedGeoPoint) field);
+        DistanceSort sort = new DistanceSort(from, key.mode(), key.descending(), (MappedGeoPoint) field);
         return new SortColumn(
                 new SortField(sort.valuesField, sort, key.descending()), distance -> distance, SortColumn::number);
     }
@@ -73,6 +76,60 @@ final class DistanceSort extends FieldComparatorSource {
                         return new Distances(context.reader());
                     }
                 };
+            }
+        };
+    }
+
+    /** Documents with one place are measured from their column, and the others as the collector will measure them. */
+    @Override
+    @Nullable
+    FirstKey firstKey(ShardScanner first) {
+        if (field == null || from.origins().size() > 1) return null;
+        GeoPoint origin = from.origins().getFirst();
+        long flip = descending ? -1 : 0;
+        return new FirstKey() {
+            private @Nullable LeafReader segment;
+            private @Nullable ListedNumbers places;
+            private @Nullable Distances others;
+            private double[] metres = {};
+            private double[] counts = {};
+
+            @Override
+            public boolean isComputed() {
+                return true;
+            }
+
+            @Override
+            public long of(Object value) {
+                return NumericUtils.doubleToSortableLong((Double) value) ^ flip;
+            }
+
+            @Override
+            public void open(LeafReaderContext next) {
+                segment = next.reader();
+                places = new ListedNumbers(segment, valuesField, first.columns);
+                others = null;
+            }
+
+            @Override
+            public void read(int[] docs, float @Nullable [] scores, int size, long[] keys) throws IOException {
+                ListedNumbers listed = Objects.requireNonNull(places);
+                metres = ArrayUtil.grow(metres, size);
+                counts = ArrayUtil.grow(counts, size);
+                listed.loadFirsts(docs, size);
+                listed.counts(size, 0, counts);
+                listed.metres(origin.latitude(), origin.longitude(), size, metres);
+                for (int i = 0; i < size; i++)
+                    keys[i] = NumericUtils.doubleToSortableLong(
+                                    counts[i] == 1 ? metres[i] / from.unitMetres() : measured(docs[i]))
+                            ^ flip;
+            }
+
+            private double measured(int doc) throws IOException {
+                if (others == null) others = new Distances(Objects.requireNonNull(segment));
+                return others.advanceExact(doc)
+                        ? Double.longBitsToDouble(others.longValue())
+                        : Double.POSITIVE_INFINITY;
             }
         };
     }

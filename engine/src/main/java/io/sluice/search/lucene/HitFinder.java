@@ -117,7 +117,10 @@ final class HitFinder {
             try {
                 return switch (strategy) {
                     case LUCENE, RANGE_MASK -> collected(countLimit);
-                    case MATCH_LIST, PRUNED_SCAN -> ranked(search.order());
+                    case MATCH_LIST, PRUNED_SCAN ->
+                        compiled.collapse == null
+                                ? ranked(search.order())
+                                : rankedGroups(search.order(), compiled.collapse);
                     case FIRST_MATCHES, TOP_SCORES, VALUE_WALK, KEYWORD_WALK -> {
                         Page page = skipped(new BestHits(search, strategy));
                         group.onUsed(strategy);
@@ -160,6 +163,22 @@ final class HitFinder {
         boolean sawAll = group.rank(compiled.hitQuery, competitive);
         competitive.finish();
         return new Page(hits(collector.topDocs().scoreDocs), sawAll ? exactly(competitive.seen()) : null);
+    }
+
+    /** Collapses only the first matches, since reading a match's group costs many times more than ranking it. */
+    private Page rankedGroups(Sort order, MappedField field) throws IOException {
+        for (long wanted = (long) SPARE * request.window(); wanted <= Planner.MAX_TOP_MATCHES; wanted *= MORE) {
+            FirstPassGroupingCollector<Object> collector = grouping(field);
+            CompetitiveMatches competitive = new CompetitiveMatches(group, order, null, (int) wanted, collector);
+            boolean sawAll = group.rank(compiled.hitQuery, competitive);
+            competitive.finish();
+            List<SearchGroup<Object>> groups = bestOfEachGroup(collector);
+            if (competitive.showedAll()
+                    || (groups.size() == request.window() && competitive.showedAllUpTo(groups.getLast().sortValues[0])))
+                return new Page(groupHits(groups), sawAll ? exactly(competitive.seen()) : null);
+            if (groups.size() * MORE < request.window()) break;
+        }
+        throw new StrategyAbandoned("the first matches do not fill a page");
     }
 
     private Page skipped(BestHits best) throws IOException {
@@ -268,19 +287,31 @@ final class HitFinder {
     }
 
     private List<Hit> collapsed(MappedField field, IOConsumer<Collector> matches) throws IOException {
+        FirstPassGroupingCollector<Object> collector = grouping(field);
+        matches.accept(collector);
+        return groupHits(bestOfEachGroup(collector));
+    }
+
+    private FirstPassGroupingCollector<Object> grouping(MappedField field) {
         GrowingHold memory = newHold();
         List<SortField> keys = countedKeys(memory);
         if (keys.isEmpty()) keys.add(SortField.FIELD_SCORE);
         // A group keeps only the sort values of its best document, so the document's number rides along as one.
         keys.add(SortField.FIELD_DOC);
-        var collector = new FirstPassGroupingCollector<>(
+        return new FirstPassGroupingCollector<>(
                 new CollapseKeys(field, request.window(), memory),
                 new Sort(keys.toArray(SortField[]::new)),
                 request.window());
-        matches.accept(collector);
+    }
+
+    private static List<SearchGroup<Object>> bestOfEachGroup(FirstPassGroupingCollector<Object> collector)
+            throws IOException {
+        return List.copyOf(Objects.requireNonNullElse(collector.getTopGroups(0), List.of()));
+    }
+
+    private List<Hit> groupHits(List<SearchGroup<Object>> groups) {
         List<Hit> hits = new ArrayList<>();
-        for (SearchGroup<Object> found :
-                Objects.requireNonNullElse(collector.getTopGroups(0), List.<SearchGroup<Object>>of())) {
+        for (SearchGroup<Object> found : groups) {
             Object[] values = found.sortValues;
             float score = compiled.sort.isEmpty() ? (Float) values[0] : Float.NaN;
             hits.add(hit(new FieldDoc((Integer) values[values.length - 1], score, values), found.groupValue));

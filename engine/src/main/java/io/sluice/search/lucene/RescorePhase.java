@@ -1,18 +1,15 @@
 package io.sluice.search.lucene;
 
-import io.sluice.query.score.MatchProbe;
+import io.sluice.search.best.ProbeScorers;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
 import io.sluice.search.request.Rescore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.Weight;
 
 /**
  * Applies a search's {@code rescore}s to the best hits of one shard. Only the hits in the largest window change places. Those after
@@ -20,9 +17,11 @@ import org.apache.lucene.search.Weight;
  * order must not.
  */
 final class RescorePhase {
-    private static final Comparator<Hit> BY_DOC = Comparator.comparingInt(Hit::doc);
-    private static final Comparator<Hit> BEST_FIRST =
-            Comparator.comparingDouble(Hit::score).reversed().thenComparing(BY_DOC);
+    private static final Comparator<Hit> BY_DOC = (a, b) -> Integer.compare(a.doc(), b.doc());
+    private static final Comparator<Hit> BEST_FIRST = (a, b) -> {
+        int order = Float.compare(b.score(), a.score());
+        return order != 0 ? order : Integer.compare(a.doc(), b.doc());
+    };
 
     private RescorePhase() {}
 
@@ -47,24 +46,19 @@ final class RescorePhase {
     }
 
     private static void rescore(List<Hit> hits, Rescore rescore, Query query, ShardScanner shard) throws IOException {
-        Weight weight = shard.createWeight(shard.rewrite(query), ScoreMode.COMPLETE, 1);
         hits.sort(BY_DOC);
-        for (int i = 0; i < hits.size(); ) {
-            LeafReaderContext segment =
-                    shard.getLeafContexts().get(ReaderUtil.subIndex(hits.get(i).doc(), shard.getLeafContexts()));
-            MatchProbe second = MatchProbe.of(weight, segment);
-            for (int end = segment.docBase + segment.reader().maxDoc();
-                    i < hits.size() && hits.get(i).doc() < end;
-                    i++) {
-                shard.cancellation.check();
-                Hit hit = hits.get(i);
-                hits.set(
-                        i,
-                        hit.withScore(
-                                second.matches(hit.doc() - segment.docBase)
-                                        ? rescore.combine(hit.score(), second.score())
-                                        : hit.score() * rescore.firstWeight()));
-            }
+        int[] docs = new int[hits.size()];
+        Arrays.setAll(docs, i -> hits.get(i).doc());
+        float[] second = ProbeScorers.score(
+                ProbeScorers.of(query, shard.conditions()), shard.getLeafContexts(), docs, shard.cancellation::check);
+        for (int i = 0; i < docs.length; i++) {
+            Hit hit = hits.get(i);
+            hits.set(
+                    i,
+                    hit.withScore(
+                            second[i] < 0
+                                    ? hit.score() * rescore.firstWeight()
+                                    : rescore.combine(hit.score(), second[i])));
         }
     }
 }

@@ -10,13 +10,19 @@ import java.lang.invoke.MethodHandles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles scripts. Any thread may call it. */
 public final class Compiler {
     private static final int MAX_PARAMETERS = 100;
 
-    /** A compiled script, what it depends on, and the size of its class file. */
-    public record Result(Program program, boolean varies, boolean usesScore, int classBytes) {}
+    /** A compiled script, what it depends on, the size of its class file, and its form for batches if it has one. */
+    public record Result(
+            Program program,
+            boolean varies,
+            boolean usesScore,
+            int classBytes,
+            @Nullable BatchForm batchForm) {}
 
     private Compiler() {}
 
@@ -56,7 +62,8 @@ public final class Compiler {
                 load(bytes),
                 unit.varies,
                 variables.contains("_score") && syntax.names().contains("_score"),
-                bytes.length);
+                bytes.length,
+                result == double.class ? BatchForm.of(source, script) : null);
     }
 
     private static Unit.Function declare(FunctionContext function, Unit unit) {

@@ -218,7 +218,7 @@ final class Expressions {
         return Code.of(kept.store(first), Code.choice(kept.load().jumps(Opcode.IFNONNULL), kept.load(), second));
     }
 
-    private static Class<?> common(Class<?> a, Class<?> b) {
+    static Class<?> common(Class<?> a, Class<?> b) {
         if (a == b) return a;
         if (Types.isNumber(a) && Types.isNumber(b)) return Types.widens(a, b) ? b : Types.widens(b, a) ? a : int.class;
         if (a.isPrimitive() || b.isPrimitive()) return Types.DEF;

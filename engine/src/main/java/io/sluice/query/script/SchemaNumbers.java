@@ -1,0 +1,50 @@
+package io.sluice.query.script;
+
+import io.sluice.error.SluiceException;
+import io.sluice.mapping.Schema;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedGeoPoint;
+import io.sluice.script.batch.DocNumbers;
+import io.sluice.script.batch.Expression;
+import java.util.Objects;
+
+/** A script's {@code doc} in a batch, as {@link DocField} has it for one document. */
+record SchemaNumbers(Schema schema) implements DocNumbers {
+    @Override
+    public Type typeOf(String name) {
+        MappedField field = schema.field(name);
+        if (field == null) return Type.UNMAPPED;
+        try {
+            return switch (DocField.kindOf(field)) {
+                case WHOLE -> Type.WHOLE;
+                case DECIMAL -> Type.DECIMAL;
+                case FLAG -> Type.FLAG;
+                case DATE -> Type.DATE;
+                case PLACE -> ((MappedGeoPoint) field).isSortable() ? Type.PLACE : Type.OTHER;
+                case UNSIGNED, TEXT -> Type.OTHER;
+            };
+        } catch (SluiceException noDocValues) {
+            // The script fails only if it gets that far.
+            return Type.OTHER;
+        }
+    }
+
+    private MappedField mapped(String name) {
+        return Objects.requireNonNull(schema.field(name));
+    }
+
+    @Override
+    public Expression count(String field) {
+        return new DocInput.Count(mapped(field)).expression();
+    }
+
+    @Override
+    public Expression first(String field) {
+        return new DocInput.First(mapped(field)).expression();
+    }
+
+    @Override
+    public Expression metresTo(String field, double latitude, double longitude) {
+        return new DocInput.Metres((MappedGeoPoint) mapped(field), latitude, longitude).expression();
+    }
+}

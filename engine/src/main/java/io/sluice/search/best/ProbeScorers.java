@@ -1,0 +1,62 @@
+package io.sluice.search.best;
+
+import io.sluice.query.score.FunctionScoreQuery;
+import io.sluice.search.match.Conditions;
+import io.sluice.search.plan.Technique;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.ReaderUtil;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+
+/** Scores a second query for hits that the first has found, and which need not match it. */
+public final class ProbeScorers {
+    private static final int DOCS_AT_ONCE = 512;
+
+    private ProbeScorers() {}
+
+    /** It gives a document that does not match a score below zero. Its bar must not be raised. */
+    public static ListScorer of(Query query, Conditions shard) throws IOException {
+        Query rewritten = shard.searcher().rewrite(query);
+        if (!shard.plan().allows(Technique.Query.SCORERS))
+            return ListScorer.of(shard.searcher().createWeight(rewritten, ScoreMode.COMPLETE, 1));
+        shard.plan().onUsed(Technique.Query.SCORERS);
+        if (rewritten instanceof FunctionScoreQuery rescored && rescored.keepsEveryMatch())
+            return ListRescorer.probing(of(rescored.query(), shard), rescored, shard);
+        if (rewritten instanceof MatchAllDocsQuery) return constant(1);
+        return ListScorer.of(rewritten, 1, shard);
+    }
+
+    /** The documents are ascending, and numbered as in their shard. */
+    public static float[] score(
+            ListScorer scorer, List<LeafReaderContext> segments, int[] docs, Runnable checkCancelled)
+            throws IOException {
+        float[] scores = new float[docs.length];
+        int[] batch = new int[Math.min(docs.length, DOCS_AT_ONCE)];
+        for (int next = 0; next < docs.length; ) {
+            LeafReaderContext segment = segments.get(ReaderUtil.subIndex(docs[next], segments));
+            int end = segment.docBase + segment.reader().maxDoc();
+            ListScorer.Cursor cursor = scorer.open(segment);
+            while (next < docs.length && docs[next] < end) {
+                checkCancelled.run();
+                int size = 0;
+                for (; size < batch.length && next + size < docs.length && docs[next + size] < end; size++)
+                    batch[size] = docs[next + size] - segment.docBase;
+                System.arraycopy(cursor.score(batch, size), 0, scores, next, size);
+                next += size;
+            }
+        }
+        return scores;
+    }
+
+    private static ListScorer constant(float score) {
+        return _ -> (_, size) -> {
+            float[] scores = new float[size];
+            Arrays.fill(scores, score);
+            return scores;
+        };
+    }
+}
