@@ -8,6 +8,7 @@ import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.mapping.analysis.Edition;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedText;
@@ -78,7 +79,9 @@ public final class AnalyzeRequest {
     }
 
     private static Analysis analysis(@Nullable Schema ofIndex, JsonOptions options) {
-        Schema schema = ofIndex == null ? Schema.of(Json.object(), Json.object()) : ofIndex;
+        Schema schema = ofIndex == null
+                ? Schema.of(Json.object().put(Edition.SETTING, Edition.NEWEST.stored()), Json.object())
+                : ofIndex;
         Analyzers analyzers = schema.rules().analyzers();
         if (Stream.of("tokenizer", "filter", "char_filter").anyMatch(step -> options.get(step) != null))
             return new Analysis(analyzers.chain(options), Analyzers.POSITION_GAP);

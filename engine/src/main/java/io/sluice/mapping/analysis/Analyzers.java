@@ -84,6 +84,7 @@ public final class Analyzers {
         Analyzer defined = analyzers.get(name);
         if (defined != null) return defined;
         String type = name.equals("default") ? "standard" : name;
+        if (DictionarySteps.ANALYZERS.contains(type)) requireLevel3(type, edition);
         return BUILT_IN.computeIfAbsent(type, _ -> BuiltInAnalyzers.create(type, options(Json.object(), type)));
     }
 
@@ -159,6 +160,7 @@ public final class Analyzers {
             options.require("tokenizer");
             positionGaps.put(name, options.integer("position_increment_gap", POSITION_GAP, 0, MAX_POSITION_GAP));
         }
+        if (DictionarySteps.ANALYZERS.contains(type)) requireLevel3(type, edition);
         Analyzer analyzer = type.equals("custom") ? chain(options) : BuiltInAnalyzers.create(type, options);
         if (analyzer == null) throw options.error("has the unsupported type [" + type + "]");
         // ElasticPress gives its analyzers a language, which OpenSearch ignores in all of these types.
@@ -182,7 +184,11 @@ public final class Analyzers {
     }
 
     private Supplier<Tokenizer> tokenizer(JsonNode reference) {
-        return step(new Use("tokenizer", reference, null), options -> Tokenizers.create(options, maxNgramDiff));
+        return step(
+                new Use("tokenizer", reference, null),
+                options -> isOneOf(DictionarySteps.TOKENIZERS, options, reference)
+                        ? DictionarySteps.tokenizer(options)
+                        : Tokenizers.create(options, maxNgramDiff));
     }
 
     private Chain.Filter filter(JsonNode reference, Chain before) {
@@ -193,7 +199,23 @@ public final class Analyzers {
                         "filter",
                         reference,
                         dependent ? before.forSynonymRules(reading.includes(Edition.SINCE_0_3)) : null),
-                options -> TokenFilters.create(options, before, maxNgramDiff, maxShingleDiff, reading));
+                options -> isOneOf(DictionarySteps.FILTERS, options, reference)
+                        ? DictionarySteps.filter(options)
+                        : TokenFilters.create(options, before, maxNgramDiff, maxShingleDiff, reading));
+    }
+
+    /** Throws if it is, and this index may not name such a step. */
+    private boolean isOneOf(Set<String> typesOfLevel3, JsonOptions step, JsonNode reference) {
+        String type = step.requireText("type");
+        if (typesOfLevel3.contains(type)) requireLevel3(type, editionOf(reference));
+        return typesOfLevel3.contains(type);
+    }
+
+    /** It goes by the index and not by the cluster's level, which a node may not know yet when it compiles a stored definition. */
+    private static void requireLevel3(String type, Edition of) {
+        if (!of.includes(Edition.SINCE_0_6))
+            throw SluiceException.illegalArgument("[" + type + "] needs an index that was created at feature level 3."
+                    + " Once every node is upgraded, raise the level, and create or rebuild the index");
     }
 
     /** Only a request can define a step inline, so no document was indexed by it. */

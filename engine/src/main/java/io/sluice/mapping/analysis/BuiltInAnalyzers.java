@@ -69,6 +69,7 @@ final class BuiltInAnalyzers {
             case "keyword" -> Analyzers.KEYWORD;
             case "whitespace" -> new WhitespaceAnalyzer();
             case "stop" -> new StopAnalyzer(stopWords(options, EnglishAnalyzer.ENGLISH_STOP_WORDS_SET));
+            case "smartcn" -> DictionarySteps.chinese(options);
             case "pattern" -> pattern(options);
             case "icu_analyzer" -> IcuSteps.analyzer(options);
             default -> {
@@ -98,19 +99,21 @@ final class BuiltInAnalyzers {
     static CharArraySet stopWords(JsonOptions options, CharArraySet fallback) {
         if (options.get("stopwords") == null) return fallback;
         var words = new CharArraySet(16, false);
-        for (String word : options.words("stopwords")) {
-            if (word.length() < 3 || !word.startsWith("_") || !word.endsWith("_")) {
-                words.add(word);
-            } else if (!word.equals("_none_")) {
-                Language language = language(word.substring(1, word.length() - 1));
-                // OpenSearch takes _cjk_ for a word, so the analyzer's list would lose hits that it finds.
-                if (language == null || word.equals("_cjk_"))
-                    throw options.error("names the unsupported stop word list [" + word + "]");
-                words.addAll(language.stopWords().get());
-            }
-        }
+        for (String word : options.words("stopwords")) addStopWord(word, words, options);
         AnalysisMeter.onCompiled((long) BYTES_FOR_A_WORD * words.size());
         return words;
+    }
+
+    static void addStopWord(String word, CharArraySet words, JsonOptions options) {
+        if (word.length() < 3 || !word.startsWith("_") || !word.endsWith("_")) {
+            words.add(word);
+        } else if (!word.equals("_none_")) {
+            Language language = language(word.substring(1, word.length() - 1));
+            // OpenSearch takes _cjk_ for a word, so the analyzer's list would lose hits that it finds.
+            if (language == null || word.equals("_cjk_"))
+                throw options.error("names the unsupported stop word list [" + word + "]");
+            words.addAll(language.stopWords().get());
+        }
     }
 
     private static @Nullable Language language(String name) {

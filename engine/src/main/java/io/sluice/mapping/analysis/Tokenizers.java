@@ -95,7 +95,7 @@ final class Tokenizers {
         String type = definition.path("type").asText();
         // A group in a lookahead can catch the same characters many times.
         if (type.equals("pattern")) return Set.of(Trait.METERED, Trait.MULTIPLIES);
-        return type.endsWith("ngram") ? Set.of(Trait.MULTIPLIES) : Set.of();
+        return type.endsWith("ngram") || type.equals("path_hierarchy") ? Set.of(Trait.MULTIPLIES) : Set.of();
     }
 
     static int maxTokenLength(JsonOptions options) {
