@@ -253,17 +253,21 @@ public final class Schema {
         return rules;
     }
 
-    /** Makes the terms that indexing makes, with their places in the text. The caller closes it. */
+    /** Makes the terms that indexing makes, with their places in the text. */
+    public Analyzer offsetAnalyzerOf(String field) {
+        return switch (fields.get(field)) {
+            case MappedText text -> text.analyzer();
+            case MappedKeyword keyword -> Objects.requireNonNullElse(keyword.searchAnalyzer(false), Analyzers.KEYWORD);
+            case null, default -> Analyzers.KEYWORD;
+        };
+    }
+
+    /** The same for every field. The caller closes it. */
     public Analyzer offsetAnalyzer() {
         return new DelegatingAnalyzerWrapper(Analyzer.PER_FIELD_REUSE_STRATEGY) {
             @Override
             protected Analyzer getWrappedAnalyzer(String field) {
-                return switch (fields.get(field)) {
-                    case MappedText text -> text.analyzer();
-                    case MappedKeyword keyword ->
-                        Objects.requireNonNullElse(keyword.searchAnalyzer(false), Analyzers.KEYWORD);
-                    case null, default -> Analyzers.KEYWORD;
-                };
+                return offsetAnalyzerOf(field);
             }
 
             @Override

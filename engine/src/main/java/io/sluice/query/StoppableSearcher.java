@@ -40,6 +40,11 @@ public class StoppableSearcher extends IndexSearcher {
         setQueryCache(null);
     }
 
+    /** As the constructor takes it. */
+    public LongConsumer listener() {
+        return open.listener();
+    }
+
     /** One for the same request. */
     public StoppableSearcher on(IndexReader reader) {
         var other = new StoppableSearcher(reader, open);
@@ -49,7 +54,11 @@ public class StoppableSearcher extends IndexSearcher {
 
     @Override
     public Weight createWeight(Query query, ScoreMode mode, float boost) throws IOException {
-        Weight weight = ClaimingWeight.of(query, stoppableWeight(query, mode, boost), mode, open);
+        return cached(ClaimingWeight.of(query, stoppableWeight(query, mode, boost), mode, open), mode);
+    }
+
+    /** For a weight that was made elsewhere. */
+    public Weight cached(Weight weight, ScoreMode mode) {
         QueryCache cache = getQueryCache();
         return cache == null || mode.needsScores() ? weight : cache.doCache(weight, getQueryCachingPolicy());
     }

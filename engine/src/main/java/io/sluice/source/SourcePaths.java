@@ -1,7 +1,9 @@
 package io.sluice.source;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Finds what a document holds at a dotted path, any part of which may be an array, or a key with dots in it. */
@@ -17,16 +19,27 @@ public final class SourcePaths {
 
     /** The same with the nulls, for several paths, still in the document's order. */
     public static Stream<JsonNode> valuesAndNulls(JsonNode source, List<String> paths) {
-        return elements(source).flatMap(JsonNode::propertyStream).flatMap(member -> {
-            String inside = member.getKey() + ".";
-            if (paths.contains(member.getKey()) && !member.getValue().isObject())
-                return elements(member.getValue()).filter(JsonNode::isValueNode);
-            List<String> deeper = paths.stream()
-                    .filter(path -> path.startsWith(inside))
-                    .map(path -> path.substring(inside.length()))
-                    .toList();
-            return deeper.isEmpty() ? Stream.empty() : valuesAndNulls(member.getValue(), deeper);
-        });
+        List<JsonNode> found = new ArrayList<>(1);
+        addValues(source, paths, found);
+        return found.stream();
+    }
+
+    /** It runs for each field of each hit, so it makes nothing for the members that it passes. */
+    private static void addValues(JsonNode node, List<String> paths, List<JsonNode> found) {
+        if (node.isArray()) node.forEach(element -> addValues(element, paths, found));
+        for (Map.Entry<String, JsonNode> member : node.properties()) {
+            String key = member.getKey();
+            if (paths.contains(key) && !member.getValue().isObject()) {
+                elements(member.getValue()).filter(JsonNode::isValueNode).forEach(found::add);
+            } else if (member.getValue().isContainerNode()) {
+                List<String> deeper = new ArrayList<>(0);
+                for (String path : paths) {
+                    if (path.startsWith(key) && path.startsWith(".", key.length()))
+                        deeper.add(path.substring(key.length() + 1));
+                }
+                if (!deeper.isEmpty()) addValues(member.getValue(), deeper, found);
+            }
+        }
     }
 
     /** Whatever is at the path's end, as it is. */

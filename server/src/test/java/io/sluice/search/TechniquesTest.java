@@ -94,9 +94,23 @@ class TechniquesTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void answersAreThoseOfPlainLucene(long seed, @TempDir Path root) throws IOException {
-        dice = new Dice(~seed);
         boolean shop = seed % 3 == 0;
-        index = shop ? RandomStorefront.of(seed, SHOP_DOCUMENTS) : RandomIndex.of(seed - seed / 3);
+        check(seed, shop ? RandomStorefront.of(seed, SHOP_DOCUMENTS) : RandomIndex.of(seed - seed / 3), shop, root);
+    }
+
+    static LongStream seedsOfWords() {
+        return seeds().filter(seed -> seed % 6 == 0);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seedsOfWords")
+    void soAreThoseThatNeedADictionary(long seed, @TempDir Path root) throws IOException {
+        check(seed, RandomWords.of(seed), true, root);
+    }
+
+    private void check(long seed, RandomIndex generated, boolean shop, Path root) throws IOException {
+        dice = new Dice(~seed);
+        index = generated;
         int count = shop ? 2 * SEARCHES : SEARCHES;
         searches = dice.some(count, count, () -> dice.among(index.searches()).get());
         var catalog = new FakeCatalog(SHARDS, index.mappings().toString());

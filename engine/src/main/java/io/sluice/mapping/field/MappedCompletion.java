@@ -67,9 +67,19 @@ public final class MappedCompletion extends MappedOpaque {
             int zero = zeroIn(term);
             int text = zero + 1 + Integer.BYTES;
             return new Completion(
-                    new BytesRef(Arrays.copyOfRange(term.bytes, term.offset + 1, zero)),
+                    formOf(term),
                     weightOf(term),
                     new BytesRef(term.bytes, text, term.offset + term.length - text).utf8ToString());
+        }
+
+        /** A copy. */
+        public static BytesRef formOf(BytesRef term) {
+            return new BytesRef(Arrays.copyOfRange(term.bytes, term.offset + 1, zeroIn(term)));
+        }
+
+        /** What the terms of all texts with this form and weight begin with. */
+        public static BytesRef beginningOf(BytesRef form, int weight) {
+            return new Completion(form, weight, "").term();
         }
 
         public static int weightOf(BytesRef term) {

@@ -13,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a least score for a formula of terms into a condition. A document can reach it by one word that scores enough alone, which
+ * Turns a least score for a formula into a condition. A document can reach it by one word that scores enough alone, which
  * that word's impacts tell, or else only by having several.
  */
 final class CompetitiveCondition {
@@ -24,9 +24,9 @@ final class CompetitiveCondition {
 
     private record Part(Node node, double most) {}
 
-    private final List<TermWord> words;
+    private final List<ListedWord> words;
 
-    CompetitiveCondition(List<TermWord> words) {
+    CompetitiveCondition(List<ListedWord> words) {
         this.words = words;
     }
 
@@ -36,14 +36,17 @@ final class CompetitiveCondition {
         return isPlain(root) ? reaching(root, least) : null;
     }
 
-    private static boolean isPlain(Node node) {
-        if (node instanceof Sum sum
-                && sum.least() != 1
-                && sum.least() != sum.parts().size()) return false;
+    private boolean isPlain(Node node) {
+        if (node instanceof One one) return words.get(one.word()).opensCheaply();
+        if (node instanceof Sum sum && needsSome(sum) && sum.parts().size() > MOST_PARTS_IN_SETS) return false;
         for (Node part : node.parts()) {
             if (!isPlain(part)) return false;
         }
         return true;
+    }
+
+    private static boolean needsSome(Sum sum) {
+        return sum.least() != 1 && sum.least() != sum.parts().size();
     }
 
     static boolean oneWordSuffices(Node node) {
@@ -96,6 +99,7 @@ final class CompetitiveCondition {
         return switch (node) {
             case One one -> words.get(one.word()).reaching((float) least);
             case Best best -> isAChoice(best) ? anyReaching(best.parts(), least) : someReaching(best.parts(), least);
+            case Sum sum when needsSome(sum) -> enoughReaching(sum, least);
             case Sum sum -> sum.least() == 1 ? someReaching(sum.parts(), least) : allReaching(sum.parts(), least);
             case Bonus bonus -> {
                 Condition alone = reaching(bonus.required(), least);
@@ -122,10 +126,21 @@ final class CompetitiveCondition {
     /** For a sum of any of them. */
     private Condition someReaching(List<Node> parts, double least) throws IOException {
         if (!(least > 0)) return anyReaching(parts, 0);
-        List<Part> weightiestFirst = new ArrayList<>(parts.size());
-        for (Node part : parts) weightiestFirst.add(new Part(part, most(part)));
-        weightiestFirst.sort(Comparator.comparingDouble(Part::most).reversed());
-        return byFirstPart(weightiestFirst, least);
+        return byFirstPart(weightiestFirst(parts), least);
+    }
+
+    private Condition enoughReaching(Sum sum, double least) throws IOException {
+        List<Condition> each = new ArrayList<>();
+        for (Part part : weightiestFirst(sum.parts())) each.add(reaching(part.node, 0));
+        Condition enough = Condition.atLeast(sum.least(), each);
+        return least > 0 ? all(List.of(someReaching(sum.parts(), least), enough)) : enough;
+    }
+
+    private List<Part> weightiestFirst(List<Node> nodes) throws IOException {
+        List<Part> parts = new ArrayList<>(nodes.size());
+        for (Node node : nodes) parts.add(new Part(node, most(node)));
+        parts.sort(Comparator.comparingDouble(Part::most).reversed());
+        return parts;
     }
 
     /** The first part that a document has is either its only one, or is helped by later ones. */

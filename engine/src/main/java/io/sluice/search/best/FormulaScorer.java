@@ -8,12 +8,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Scores a formula of terms, a term at a time. */
+/** Scores a formula of {@link ListedWord}s, a word at a time. The costly ones come last, and only for the documents that they could lift far enough. */
 final class FormulaScorer implements ListScorer {
-    private final List<TermWord> words = new ArrayList<>();
+    private final List<ListedWord> words = new ArrayList<>();
     private final PostingsBatch postingsBatch = new PostingsBatch();
     private final Formula.Sheet sheet = new Formula.Sheet();
     private final CompetitiveCondition competitive;
@@ -29,10 +29,13 @@ final class FormulaScorer implements ListScorer {
 
     private float[] absent = {};
 
-    FormulaScorer(Formula formula, Conditions shard) {
-        for (Formula.Word word : formula.words())
-            words.add(new TermWord(
-                    (TermQuery) word.query(), word.boost(), shard.searcher().getSimilarity(), shard.termStates()));
+    // The documents for which a costly word is scored, their places in the batch, and its scores.
+    private int[] hopeful = {};
+    private int[] places = {};
+    private float[] exact = {};
+
+    FormulaScorer(Formula formula, Conditions shard) throws IOException {
+        for (Formula.Word word : formula.words()) words.add(ListedWord.of(word, shard));
         this.root = formula.root();
         this.competitive = new CompetitiveCondition(words);
         this.scores = new float[words.size()][];
@@ -71,24 +74,75 @@ final class FormulaScorer implements ListScorer {
 
     @Override
     public Cursor open(LeafReaderContext segment) {
-        ShardWord.@Nullable Cursor[] cursors = new ShardWord.Cursor[words.size()];
-        float[][] each = new float[cursors.length][];
-        return (docs, size) -> {
+        return new InSegment(segment);
+    }
+
+    private final class InSegment implements Cursor {
+        private final LeafReaderContext segment;
+
+        /** For a costly word, that of its bounds. */
+        private final ShardWord.@Nullable Cursor[] first = new ShardWord.Cursor[words.size()];
+
+        private final ShardWord.@Nullable Cursor[] second = new ShardWord.Cursor[words.size()];
+        private final BitSet costly = new BitSet();
+        private final float[][] each = new float[words.size()][];
+
+        InSegment(LeafReaderContext segment) {
+            this.segment = segment;
+        }
+
+        @Override
+        public float[] score(int[] docs, int size) throws IOException {
             if (absent.length < size) {
                 absent = new float[Math.max(size, 4 * absent.length)];
                 Arrays.fill(absent, Formula.ABSENT);
             }
             Arrays.fill(each, absent);
             for (int i = wordsInUse.nextSetBit(0); i >= 0; i = wordsInUse.nextSetBit(i + 1)) {
-                if (cursors[i] == null && words.get(i).isIn(segment))
-                    cursors[i] = words.get(i).open(segment, postingsBatch);
-                ShardWord.Cursor cursor = cursors[i];
+                ShardWord.Cursor cursor = first[i] != null ? first[i] : open(i);
                 if (cursor == null) continue;
                 if (scores[i].length < size) scores[i] = new float[absent.length];
                 each[i] = scores[i];
                 cursor.score(docs, size, each[i]);
             }
-            return root.score(each, size, sheet);
-        };
+            float[] result = root.score(each, size, sheet);
+            for (int i = costly.nextSetBit(0); i >= 0; i = costly.nextSetBit(i + 1)) {
+                if (wordsInUse.get(i) && settle(i, docs, size, result)) result = root.score(each, size, sheet);
+            }
+            return result;
+        }
+
+        private ShardWord.@Nullable Cursor open(int word) throws IOException {
+            if (!words.get(word).isIn(segment)) return null;
+            ShardWord.Cursor bounds = words.get(word).openBounds(segment, postingsBatch);
+            costly.set(word, bounds != null);
+            first[word] = bounds != null ? bounds : words.get(word).open(segment, postingsBatch);
+            return first[word];
+        }
+
+        /** Replaces a costly word's bounds with its scores, or with none for a hopeless document. Returns whether it had any. */
+        private boolean settle(int word, int[] docs, int size, float[] mostOfAll) throws IOException {
+            float[] own = each[word];
+            hopeful = ArrayUtil.growNoCopy(hopeful, size);
+            places = ArrayUtil.growNoCopy(places, size);
+            exact = ArrayUtil.grow(exact, size);
+            boolean any = false;
+            int count = 0;
+            for (int i = 0; i < size; i++) {
+                if (own[i] == Formula.ABSENT) continue;
+                any = true;
+                boolean hopeless = mostOfAll[i] == Formula.ABSENT || mostOfAll[i] * ScorePasses.SLACK < least;
+                own[i] = Formula.ABSENT;
+                if (hopeless) continue;
+                hopeful[count] = docs[i];
+                places[count++] = i;
+            }
+            if (count == 0) return any;
+            ShardWord.Cursor cursor = second[word];
+            if (cursor == null) second[word] = cursor = words.get(word).open(segment, postingsBatch);
+            cursor.score(hopeful, count, exact);
+            for (int i = 0; i < count; i++) own[places[i]] = exact[i];
+            return true;
+        }
     }
 }

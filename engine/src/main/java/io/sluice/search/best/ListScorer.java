@@ -60,7 +60,7 @@ public interface ListScorer {
     }
 
     private static ListScorer of(Formula formula, Query query, float boost, Conditions shard) throws IOException {
-        if (formula.hasOnlyTerms()) return new FormulaScorer(formula, shard);
+        if (ListedWord.takes(formula, shard)) return new FormulaScorer(formula, shard);
         if (ListedFamilies.takes(formula)) return ListedFamilies.of(formula, shard);
         return of(shard.searcher().createWeight(query, ScoreMode.COMPLETE, boost));
     }
@@ -71,14 +71,14 @@ public interface ListScorer {
     }
 
     /** Whether the impacts of its terms tell which matches of a rewritten query may reach a score. */
-    static boolean goesByImpacts(Query query) {
-        return hasOnlyTerms(query) || ListedPhrase.takes(Formula.of(query, 1));
+    static boolean goesByImpacts(Query query, Conditions shard) throws IOException {
+        return hasListedWords(query, shard) || ListedPhrase.takes(Formula.of(query, 1));
     }
 
-    private static boolean hasOnlyTerms(Query query) {
+    private static boolean hasListedWords(Query query, Conditions shard) throws IOException {
         if (query instanceof FunctionScoreQuery rescored && rescored.keepsEveryMatch())
-            return hasOnlyTerms(rescored.query());
-        return Formula.of(query, 1).hasOnlyTerms();
+            return hasListedWords(rescored.query(), shard);
+        return ListedWord.takes(Formula.of(query, 1), shard);
     }
 
     static ListScorer of(Weight weight) {

@@ -97,8 +97,7 @@ final class ListedPhrase implements ListScorer {
 
     private ListScorer byPositions() throws IOException {
         if (byPositions == null)
-            byPositions =
-                    ListScorer.of(shard.searcher().createWeight(phrase.query(), ScoreMode.COMPLETE, phrase.boost()));
+            byPositions = ListScorer.of(shard.weigh((PhraseQuery) phrase.query(), ScoreMode.COMPLETE, phrase.boost()));
         return byPositions;
     }
 }

@@ -30,7 +30,7 @@ import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A term, scored from its postings with Lucene's own arithmetic. Its statistics are gathered only if a score is needed. */
-final class TermWord implements ShardWord {
+final class TermWord implements ShardWord, ListedWord {
     private static final int NEVER = Integer.MAX_VALUE;
     /** Scoring a scattered document from the file costs about as much as holding this many postings. */
     private static final int POSTINGS_A_SCORE = 32;
@@ -108,8 +108,8 @@ final class TermWord implements ShardWord {
         return term.postings(segment, PostingsEnum.NONE);
     }
 
-    /** Its documents, of which only those that score so much are of interest. If that is above zero, some document must have it. */
-    Condition reaching(float least) throws IOException {
+    @Override
+    public Condition reaching(float least) throws IOException {
         Condition all = new Condition.HasTerm(term);
         return least > 0
                 ? new Condition.Hinted(all, new MatchHint.Scoring(new MinCompetitiveImpact(scoring(), least)))

@@ -7,14 +7,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
 import org.apache.lucene.search.uhighlight.Passage;
 import org.apache.lucene.search.uhighlight.PassageScorer;
+import org.apache.lucene.util.BytesRef;
 
 /**
  * Chooses what to show of one field's text. A fragment is the sentence of a match, and as many of the next as fit the size. A longer
@@ -55,13 +58,28 @@ final class Fragments {
     List<String> of(Passage[] values) {
         for (Passage value : values) cut(value);
         if (fragments.isEmpty()) return opening();
-        for (Passage fragment : fragments) fragment.setScore(SCORER.score(fragment, text.length()));
+        if (options.bestFirst() || (options.fragments() > 0 && fragments.size() > options.fragments())) {
+            for (Passage fragment : fragments) fragment.setScore(scoreOf(fragment));
+        }
         Stream<Passage> best = fragments.stream()
                 .sorted(Comparator.comparingDouble(Passage::getScore).reversed())
                 .limit(options.fragments() == 0 ? Long.MAX_VALUE : options.fragments());
         return (options.bestFirst() ? best : best.sorted(Comparator.comparingInt(Passage::getStartOffset)))
                 .map(this::marked)
                 .toList();
+    }
+
+    /** As {@link PassageScorer#score}, which allocates 32 KB each time. */
+    private float scoreOf(Passage fragment) {
+        Map<BytesRef, int[]> hereAndInText = new LinkedHashMap<>();
+        for (int i = 0; i < fragment.getNumMatches(); i++) {
+            int inText = fragment.getMatchTermFreqsInDoc()[i];
+            hereAndInText.computeIfAbsent(fragment.getMatchTerms()[i], _ -> new int[] {0, inText})[0]++;
+        }
+        double score = 0;
+        for (int[] counts : hereAndInText.values())
+            score += SCORER.tf(counts[0], fragment.getLength()) * SCORER.weight(text.length(), counts[1]);
+        return (float) (score * SCORER.norm(fragment.getStartOffset()));
     }
 
     private List<String> opening() {
@@ -124,7 +142,7 @@ final class Fragments {
         return sentenceBounds.nextSetBit(offset + 1);
     }
 
-    private static Passage span(int start, int end) {
+    static Passage span(int start, int end) {
         Passage passage = new Passage();
         passage.setStartOffset(start);
         passage.setEndOffset(end);

@@ -16,6 +16,9 @@ import io.sluice.query.WantedText;
 import io.sluice.query.clause.Queries;
 import io.sluice.query.limit.RequestWork;
 import io.sluice.query.text.UntangledPhraseQuery;
+import io.sluice.search.plan.ShardPlan;
+import io.sluice.search.plan.Technique;
+import io.sluice.search.plan.Techniques;
 import io.sluice.search.request.Highlight;
 import io.sluice.source.SourcePaths;
 import java.io.IOException;
@@ -24,7 +27,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -34,6 +39,7 @@ import org.apache.lucene.search.uhighlight.Passage;
 import org.apache.lucene.search.uhighlight.PassageFormatter;
 import org.apache.lucene.search.uhighlight.UnifiedHighlighter;
 import org.apache.lucene.search.uhighlight.WholeBreakIterator;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code highlight} of each hit of one search in one index. Threads share it. */
@@ -52,6 +58,9 @@ public final class Highlighter {
     /** Each {@code top_hits} has its own, in each shard. */
     private static final int BYTES_FOR_A_TARGET = 80;
 
+    /** Nothing claims their memory. */
+    private static final int MOST_MARKERS = 16;
+
     /** Lucene gives each value that has matches as one passage, and {@link Fragments} does the rest. */
     private static final PassageFormatter UNFORMATTED = new PassageFormatter() {
         @Override
@@ -63,6 +72,10 @@ public final class Highlighter {
     private record Target(MappedField field, Highlight options, Query wanted, List<UntangledPhraseQuery> phrases) {}
 
     private final Schema schema;
+
+    /** By field, and empty where only Lucene finds the matches. */
+    private final Map<String, Optional<TermMarker>> markers = new ConcurrentHashMap<>();
+
     private final Map<String, Target> targets = new LinkedHashMap<>();
 
     /** The compiler is given a {@code highlight_query}, or null for the search's own query. */
@@ -94,7 +107,8 @@ public final class Highlighter {
      * The fragments by field name. A field that has none is left out. The check is run now and then, and the claim is told what
      * each fragment takes. Either may stop the work. Only stored fields are read from the whole source.
      */
-    public ObjectNode highlight(byte[] visible, byte[] whole, Runnable check, LongConsumer claim) throws IOException {
+    public ObjectNode highlight(byte[] visible, byte[] whole, ShardPlan plan, Runnable check, LongConsumer claim)
+            throws IOException {
         JsonNode shown = Json.parse(visible);
         JsonNode stored = visible.length != whole.length
                         && targets.values().stream()
@@ -117,8 +131,7 @@ public final class Highlighter {
                         "a hit's [" + target.field().name() + "] has more than the " + MAX_TEXT_LENGTH
                                 + " characters that can be highlighted");
             }
-            AnalysisMeter meter = AnalysisMeter.forTexts(_ -> check.run());
-            Passage[] usual = meter.run(() -> matches(target, target.wanted(), text, check));
+            Passage[] usual = usualMatches(target, text, plan, check);
             Passage[] matches = usual.length > 0 ? usual : untangledMatches(target, tree, text, check);
             int perMatch = LENGTH_PER_MATCH
                     + target.options().preTag().length()
@@ -139,13 +152,35 @@ public final class Highlighter {
 
     /** The same for a source of which the mapping hides nothing. */
     public ObjectNode highlight(byte[] source, Runnable check, LongConsumer claim) throws IOException {
-        return highlight(source, source, check, claim);
+        return highlight(source, source, new ShardPlan(Techniques.NONE), check, claim);
     }
 
     /** Null if the field leaves the value out. */
     private static @Nullable String textOf(JsonNode value, MappedField field) {
         if (value.isNull()) return field.indexedText(value);
         return field instanceof MappedKeyword keyword && keyword.isTooLong(value.asText()) ? null : value.asText();
+    }
+
+    private Passage[] usualMatches(Target target, String text, ShardPlan plan, Runnable check) throws IOException {
+        TermMarker marker = plan.allows(Technique.Query.MARKERS) ? markerOf(target, check) : null;
+        Passage[] found =
+                marker == null ? null : AnalysisMeter.forTexts(_ -> check.run()).run(() -> marker.find(text, check));
+        if (found == null)
+            return AnalysisMeter.forTexts(_ -> check.run()).run(() -> matches(target, target.wanted(), text, check));
+        plan.onUsed(Technique.Query.MARKERS);
+        return found;
+    }
+
+    private @Nullable TermMarker markerOf(Target target, Runnable check) {
+        String field = target.field().name();
+        Optional<TermMarker> known = markers.get(field);
+        if (known != null) return known.orElse(null);
+        if (markers.size() >= MOST_MARKERS || !target.options().matchedFields().isEmpty()) return null;
+        Analyzer analyzer = schema.offsetAnalyzerOf(field);
+        List<BytesRef> terms = luceneOf(target.options(), analyzer, check).plainTerms(field, target.wanted());
+        TermMarker marker = terms == null ? null : TermMarker.of(field, analyzer, terms);
+        markers.put(field, Optional.ofNullable(marker));
+        return marker;
     }
 
     /** Their words may lie apart in the index, so they are marked only where nothing else is, and the source has the phrase. */
@@ -162,18 +197,21 @@ public final class Highlighter {
     }
 
     private Passage[] matches(Target target, Query wanted, String text, Runnable check) throws IOException {
-        Highlight options = target.options();
         try (Analyzer ofFields = schema.offsetAnalyzer();
                 Analyzer analyzer = new CandidateLimit(ofFields, wanted, check)) {
-            UnifiedHighlighter.Builder builder = UnifiedHighlighter.builderWithoutSearcher(analyzer)
-                    .withBreakIterator(WholeBreakIterator::new)
-                    .withFormatter(UNFORMATTED)
-                    .withMaxNoHighlightPassages(0)
-                    .withMaskedFieldsFunc(_ -> Set.copyOf(options.matchedFields()));
-            if (!options.requireFieldMatch()) builder.withFieldMatcher(_ -> true);
-            Object found = new StoppableHighlighter(builder, check)
+            Object found = luceneOf(target.options(), analyzer, check)
                     .highlightWithoutSearcher(target.field().name(), wanted, text, MAX_TEXT_LENGTH);
             return found instanceof Passage[] passages ? passages : new Passage[0];
         }
+    }
+
+    private static StoppableHighlighter luceneOf(Highlight options, Analyzer analyzer, Runnable check) {
+        UnifiedHighlighter.Builder builder = UnifiedHighlighter.builderWithoutSearcher(analyzer)
+                .withBreakIterator(WholeBreakIterator::new)
+                .withFormatter(UNFORMATTED)
+                .withMaxNoHighlightPassages(0)
+                .withMaskedFieldsFunc(_ -> Set.copyOf(options.matchedFields()));
+        if (!options.requireFieldMatch()) builder.withFieldMatcher(_ -> true);
+        return new StoppableHighlighter(builder, check);
     }
 }

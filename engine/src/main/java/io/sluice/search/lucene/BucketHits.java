@@ -107,8 +107,7 @@ final class BucketHits implements HitPicker {
     public Hit fetch(Hit hit) throws IOException {
         cancellation.check();
         if (documents == null) documents = new StoredDocuments(shard.getIndexReader());
-        byte[] json = names.added(
-                plan, plan.renderer.render(hit, shard.getIndexReader(), documents, null, cancellation), hit.doc());
+        byte[] json = names.added(plan, plan.renderer.render(hit, shard, documents, null, cancellation), hit.doc());
         if (plan.innerHits == null || isNested(hit.doc())) return hit.withJson(json);
         if (innerHits == null) innerHits = new InnerHits.Finder(shard, documents, cancellation);
         return hit.withJson(innerHits.added(plan.innerHits, json, hit.doc()));

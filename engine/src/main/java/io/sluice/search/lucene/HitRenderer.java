@@ -25,9 +25,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
@@ -85,12 +83,12 @@ final class HitRenderer {
 
     byte[] render(
             Hit hit,
-            IndexReader reader,
+            ShardScanner shard,
             StoredDocuments documents,
             @Nullable Explanation explanation,
             CancellationCheck cancellation)
             throws IOException {
-        LeafReaderContext segment = reader.leaves().get(ReaderUtil.subIndex(hit.doc(), reader.leaves()));
+        LeafReaderContext segment = shard.segmentOf(hit.doc());
         NestedPlace nested = NestedPlace.of(segment.reader(), hit.doc() - segment.docBase, schema);
         int root = nested == null ? hit.doc() : segment.docBase + nested.root();
         boolean withSource = contents.source().enabled() || fields.needsSource() || highlighter != null;
@@ -128,7 +126,7 @@ final class HitRenderer {
             if (!values.isEmpty()) json.writeObjectField("fields", values);
         }
         if (highlighter != null) {
-            ObjectNode fragments = highlighter.highlight(visible, whole, cancellation::check, memory::add);
+            ObjectNode fragments = highlighter.highlight(visible, whole, shard.plan, cancellation::check, memory::add);
             if (!fragments.isEmpty()) json.writeObjectField("highlight", fragments);
         }
         if (!hit.sortValues().isEmpty()) {

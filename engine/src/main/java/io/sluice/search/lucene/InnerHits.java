@@ -117,8 +117,7 @@ final class InnerHits {
                 Hit hit = found.hits().get(i);
                 Explanation why =
                         request.contents().explain() ? explain(entry.query().children(), hit.doc()) : null;
-                byte[] rendered =
-                        entry.plan().renderer.render(hit, shard.getIndexReader(), documents, why, cancellation);
+                byte[] rendered = entry.plan().renderer.render(hit, shard, documents, why, cancellation);
                 rendered = names.added(entry.plan(), rendered, hit.doc());
                 cancellation.hold(2L * rendered.length);
                 out.raw(added(entry.inner(), rendered, hit.doc()));

@@ -206,8 +206,7 @@ public final class LuceneSearch {
 
         private Hit fetch(Hit hit, @Nullable Explanation explanation, CancellationCheck cancellation)
                 throws IOException {
-            byte[] json =
-                    compiled.renderer.render(hit, scanner.getIndexReader(), documents(), explanation, cancellation);
+            byte[] json = compiled.renderer.render(hit, scanner, documents(), explanation, cancellation);
             if (!compiled.named.isEmpty()) {
                 if (names == null) names = new MatchedNames(scanner);
                 json = names.added(compiled, json, hit.doc());
@@ -370,6 +369,7 @@ public final class LuceneSearch {
                 shards.add(new SuggestShard(
                         part.compiled.schema,
                         part.scanner.getIndexReader(),
+                        part.scanner.termStates,
                         part::hasMatch,
                         part::render,
                         cancellation::checkAndHold));

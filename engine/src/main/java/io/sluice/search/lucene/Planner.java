@@ -92,14 +92,16 @@ final class Planner {
     }
 
     /** The one strategy that could find the first matches in the search's order without visiting the rest, or else Lucene. */
-    private static Hits skipping(HitSearch search, int countLimit) {
+    private static Hits skipping(HitSearch search, int countLimit) throws IOException {
         Conjunction query = search.query();
         if (search.window() > MAX_TOP_MATCHES) return Hits.LUCENE;
         if (search.order().getSort()[0].equals(SortField.FIELD_SCORE)) {
             if (search.pageEnd() != null) return Hits.LUCENE;
             // The count opens each clause again.
             if (query.scored == null || query.scoresAlike())
-                return OpeningCost.isLow(query.whole) ? Hits.FIRST_MATCHES : Hits.LUCENE;
+                return OpeningCost.isLow(query.whole) || search.group().all(shard -> scansASet(shard, query))
+                        ? Hits.FIRST_MATCHES
+                        : Hits.LUCENE;
             if (countLimit >= LEAST_LIMIT_TO_SCAN_PHRASES && isPhrases(query.scored)) return Hits.LUCENE;
             return filtersOpenCheaply(query) ? Hits.TOP_SCORES : Hits.LUCENE;
         }
@@ -127,7 +129,20 @@ final class Planner {
     private static boolean scanIsBest(HitSearch search) throws IOException {
         FirstKey key = FirstKey.of(search.order().getSort()[0], search.group());
         if (key == null) return false;
-        return key.isComputed() || search.group().all(shard -> isLedByNotes(shard, search.query()));
+        return key.isComputed()
+                || search.group().all(shard -> isLedByNotes(shard, search.query()) || ranksASet(shard, search.query()));
+    }
+
+    /** The other strategies would have Lucene unite a set's documents again, each time that they open it. */
+    private static boolean scansASet(ShardScanner shard, Conjunction query) throws IOException {
+        return OpeningCost.hasASet(shard.conditionOf(query)) && OpeningCost.isLow(shard.conditionOf(query));
+    }
+
+    private static boolean ranksASet(ShardScanner shard, Conjunction query) throws IOException {
+        return scansASet(shard, query)
+                && (!query.scoring
+                        || query.scored == null
+                        || ListScorer.goesByImpacts(shard.rewrite(query.scored), shard.conditions()));
     }
 
     private static boolean isLedByNotes(ShardScanner shard, Conjunction query) throws IOException {
@@ -150,7 +165,7 @@ final class Planner {
         if (query.scoring) {
             if (query.scored == null) return false;
             Query scored = shard.rewrite(query.scored);
-            if (!ListScorer.goesByImpacts(scored)) return ListScorer.goesByFamilies(scored);
+            if (!ListScorer.goesByImpacts(scored, shard.conditions())) return ListScorer.goesByFamilies(scored);
         }
         LeafReaderContext largest = shard.termStates.largest();
         Condition condition = shard.conditionOf(query);
@@ -167,7 +182,7 @@ final class Planner {
         return search.isSortedByScoreFirst()
                 && scored != null
                 && search.group()
-                        .all(shard -> ListScorer.goesByImpacts(shard.rewrite(scored))
+                        .all(shard -> ListScorer.goesByImpacts(shard.rewrite(scored), shard.conditions())
                                 && OpeningCost.isLow(shard.conditionOf(query)));
     }
 

@@ -3,6 +3,7 @@ package io.sluice.search.match;
 import io.sluice.mapping.Descent;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.term.ShardTerm;
+import io.sluice.search.term.TermSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,17 @@ public sealed interface Condition {
     /** About what share of a segment's documents match. */
     default double shareOf(LeafReaderContext segment) throws IOException {
         return Math.min(1, (double) open(segment).cost() / segment.reader().maxDoc());
+    }
+
+    /** A match has the rarest and one fewer of the others, or enough of those. So only the rarest ever lead. */
+    static Condition atLeast(int least, List<Condition> rarestFirst) {
+        if (least > rarestFirst.size()) return new Any(List.of());
+        if (least == rarestFirst.size()) return new All(rarestFirst, List.of());
+        if (least == 1) return new Any(rarestFirst);
+        List<Condition> others = rarestFirst.subList(1, rarestFirst.size());
+        return new Any(List.of(
+                new All(List.of(rarestFirst.getFirst(), atLeast(least - 1, others)), List.of()),
+                atLeast(least, others)));
     }
 
     /** Those that the segment may have. */
@@ -107,6 +119,18 @@ public sealed interface Condition {
         @Override
         public Matcher open(LeafReaderContext segment) throws IOException {
             return rulesOut(segment) ? nothing() : new TermMatcher(term, segment);
+        }
+    }
+
+    record HasAny(TermSet set) implements Condition {
+        @Override
+        public boolean rulesOut(LeafReaderContext segment) throws IOException {
+            return set.bound(segment) == 0;
+        }
+
+        @Override
+        public Matcher open(LeafReaderContext segment) throws IOException {
+            return new SetMatcher(set, segment);
         }
     }
 

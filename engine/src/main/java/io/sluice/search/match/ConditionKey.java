@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.PrefixQuery;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +17,15 @@ import org.jspecify.annotations.Nullable;
 record ConditionKey(int shard, List<Object> parts) {
     private static final int BYTES_A_PART = 96;
 
+    /** The query itself holds an automaton. */
+    private record Prefix(Term start) {}
+
     private enum Group {
         ALL,
         ANY
     }
 
-    /** Null unless it is made of terms, phrases and ranges, which a document matches by its own values alone. */
+    /** Null unless it is made of terms, prefixes, phrases and ranges, which a document matches by its own values alone. */
     static @Nullable ConditionKey of(int shard, Condition condition) {
         List<Object> parts = new ArrayList<>();
         return add(condition, parts) ? new ConditionKey(shard, parts) : null;
@@ -30,6 +34,8 @@ record ConditionKey(int shard, List<Object> parts) {
     private static boolean add(Condition condition, List<Object> parts) {
         return switch (condition) {
             case Condition.HasTerm(ShardTerm term) -> parts.add(term.term());
+            case Condition.HasAny any ->
+                any.set().query() instanceof PrefixQuery prefix && parts.add(new Prefix(prefix.getPrefix()));
             case Condition.InRange range -> parts.add(range.range());
             case Condition.Everything everything -> parts.add(everything);
             case Condition.Other other -> other.weight().getQuery() instanceof PhraseQuery phrase && parts.add(phrase);
@@ -52,6 +58,7 @@ record ConditionKey(int shard, List<Object> parts) {
         long bytes = (long) BYTES_A_PART * parts.size();
         for (Object part : parts) {
             if (part instanceof Term term) bytes += term.bytes().length;
+            if (part instanceof Prefix(Term start)) bytes += start.bytes().length;
             if (!(part instanceof PhraseQuery phrase)) continue;
             for (Term term : phrase.getTerms()) bytes += BYTES_A_PART + term.bytes().length;
         }

@@ -11,9 +11,11 @@ import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.plan.ShardPlan;
 import io.sluice.search.plan.Technique;
 import io.sluice.search.term.ShardTermStates;
+import io.sluice.search.term.TermSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +34,7 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
@@ -46,6 +49,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the conditions of one search of one shard, and remembers what they were made from. One thread makes them. */
 public final class Conditions {
+    /** Three of six optional clauses take 29 conditions. */
+    private static final int MOST_SPELLED_OUT = 6;
+
     private final StoppableSearcher searcher;
     private final ShardTermStates termStates;
     private final SegmentColumns columns;
@@ -147,7 +153,7 @@ public final class Conditions {
         return switch (query) {
             case TermQuery _, SynonymQuery _, CrossFieldsQuery _, MatchAllDocsQuery _ -> true;
             case PhraseQuery phrase -> phrase.getTerms().length > 1;
-            case TermInSetQuery set -> isSmall(set);
+            case TermInSetQuery _, PrefixQuery _ -> readsPostings((MultiTermQuery) query);
             case ConstantScoreQuery constant -> isPlain(constant.getQuery());
             case FilterClause filter -> isPlain(filter.query());
             case BoostQuery boosted -> isPlain(boosted.getQuery());
@@ -163,7 +169,7 @@ public final class Conditions {
                 for (BooleanClause clause : bool) {
                     if (!isPlain(clause.query())) yield false;
                 }
-                yield bool.getMinimumNumberShouldMatch() <= 1;
+                yield bool.getMinimumNumberShouldMatch() <= 1 || isSpelledOut(bool);
             }
             default -> NumberRange.of(query) != null;
         };
@@ -185,18 +191,25 @@ public final class Conditions {
             case TermInSetQuery set
             when isSmall(set) ->
                 termStates.mayOpen(set.getTermsCount()) ? anyTerm(termsOf(set)) : whole(searcher.rewrite(set));
+            case MultiTermQuery many
+            when readsPostings(many) -> {
+                TermSet set = termStates.setOf(many, searcher.listener());
+                yield set != null ? new Condition.HasAny(set) : whole(searcher.rewrite(many));
+            }
             case PhraseQuery phrase when phrase.getTerms().length > 1 -> phrase(phrase);
             case DisjunctionMaxQuery best -> any(best.getDisjuncts());
             case BooleanQuery bool when bool.getMinimumNumberShouldMatch() <= 1 -> all(bool);
+            case BooleanQuery bool
+            when isSpelledOut(bool) -> termStates.mayOpen(repeatsIn(bool)) ? all(bool) : whole(searcher.rewrite(bool));
             default -> {
-                TermInSetQuery set = setBehind(query);
+                MultiTermQuery set = setBehind(query);
                 yield set != null ? compile(set) : whole(query);
             }
         };
     }
 
-    /** Beside a clause that must be rewritten, such as a fuzzy word, Lucene wraps a small set of terms in a class of its own. */
-    private @Nullable TermInSetQuery setBehind(Query query) throws IOException {
+    /** Beside a clause that must be rewritten, such as a fuzzy word, Lucene wraps a prefix or a set of terms in a class of its own. */
+    public @Nullable MultiTermQuery setBehind(Query query) throws IOException {
         List<Query> leaves = new ArrayList<>(1);
         query.visit(new QueryVisitor() {
             @Override
@@ -210,8 +223,9 @@ public final class Conditions {
             }
         });
         return !leaves.isEmpty()
-                        && leaves.getFirst() instanceof TermInSetQuery set
-                        && isSmall(set)
+                        && leaves.getFirst() instanceof MultiTermQuery set
+                        && (set instanceof TermInSetQuery || set instanceof PrefixQuery)
+                        && readsPostings(set)
                         && set.rewrite(searcher).equals(query)
                 ? set
                 : null;
@@ -227,8 +241,43 @@ public final class Conditions {
     }
 
     private static boolean isSmall(TermInSetQuery set) {
-        return set.getTermsCount() <= OpeningCost.MAX_TERMS_OF_A_SET
-                && !set.getRewriteMethod().equals(MultiTermQuery.DOC_VALUES_REWRITE);
+        return set.getTermsCount() <= OpeningCost.MAX_TERMS_OF_A_SET && readsPostings(set);
+    }
+
+    private static boolean readsPostings(MultiTermQuery query) {
+        return query.getRewriteMethod().equals(MultiTermQuery.CONSTANT_SCORE_BLENDED_REWRITE);
+    }
+
+    /** Whether it needs several of a few optional clauses, which can each be opened more than once. */
+    private static boolean isSpelledOut(BooleanQuery bool) {
+        Collection<Query> optional = bool.getClauses(Occur.SHOULD);
+        return optional.size() <= MOST_SPELLED_OUT && OpeningCost.areLow(optional);
+    }
+
+    /** About how many more terms it opens than it has. */
+    private static long repeatsIn(BooleanQuery bool) {
+        long[] terms = {0};
+        for (Query clause : bool.getClauses(Occur.SHOULD)) {
+            clause.visit(new QueryVisitor() {
+                @Override
+                public void consumeTerms(Query leaf, Term... own) {
+                    terms[0] += own.length;
+                }
+            });
+        }
+        return terms[0] * (bool.getClauses(Occur.SHOULD).size() - 2);
+    }
+
+    private Condition atLeast(int least, Collection<Query> queries) throws IOException {
+        record Ranked(Condition condition, long docs) {}
+        List<Ranked> members = new ArrayList<>();
+        for (Query query : queries) {
+            Condition member = compile(query);
+            members.add(new Ranked(
+                    member, searcher.getLeafContexts().isEmpty() ? 0 : MatchList.bound(member, termStates.largest())));
+        }
+        members.sort(Comparator.comparingLong(Ranked::docs));
+        return Condition.atLeast(least, members.stream().map(Ranked::condition).toList());
     }
 
     private static List<Term> termsOf(TermInSetQuery set) throws IOException {
@@ -242,8 +291,15 @@ public final class Conditions {
     private Condition phrase(PhraseQuery phrase) throws IOException {
         List<Condition> required = hasEach(new LinkedHashSet<>(List.of(phrase.getTerms())));
         required.add(new Condition.Other(
-                searcher.createWeight(searcher.rewrite(phrase), ScoreMode.COMPLETE_NO_SCORES, 1), true));
+                weigh((PhraseQuery) searcher.rewrite(phrase), ScoreMode.COMPLETE_NO_SCORES, 1), true));
         return new Condition.All(required, List.of());
+    }
+
+    /** For a rewritten phrase of which only some documents are asked about. */
+    public Weight weigh(PhraseQuery phrase, ScoreMode mode, float boost) throws IOException {
+        return ShortPhraseWeight.takes(phrase)
+                ? searcher.cached(ShortPhraseWeight.of(phrase, mode, boost, this), mode)
+                : searcher.createWeight(phrase, mode, boost);
     }
 
     private Condition anyTerm(List<Term> terms) {
@@ -281,7 +337,9 @@ public final class Conditions {
                 }
             }
         }
-        if (required.isEmpty() || bool.getMinimumNumberShouldMatch() == 1)
+        if (bool.getMinimumNumberShouldMatch() > 1)
+            required.add(atLeast(bool.getMinimumNumberShouldMatch(), bool.getClauses(Occur.SHOULD)));
+        else if (required.isEmpty() || bool.getMinimumNumberShouldMatch() == 1)
             required.add(any(bool.getClauses(Occur.SHOULD)));
         for (Query query : bool.getClauses(Occur.MUST_NOT)) excluded.add(compile(query));
         if (required.size() > 1) required.removeIf(Condition.Everything.class::isInstance);

@@ -91,10 +91,11 @@ final class Leads {
         }
     }
 
-    /** Only a matcher finds out whether a clause of Lucene's is far rarer still. */
+    /** Only a matcher finds out whether a clause of Lucene's, or a set of terms, is far rarer still. */
     private boolean mayLuceneLead(Others others, Condition.HasTerm has) throws IOException {
         for (Condition other : others.required) {
-            if (other instanceof Condition.Other own && !own.onlyConfirms())
+            if ((other instanceof Condition.Other own && !own.onlyConfirms())
+                    || (other instanceof Condition.HasAny any && any.set().bound(segment) == maxDoc))
                 return has.term().docFreq(segment) >= AllMatcher.DOCS_AN_ESTIMATE;
         }
         return false;

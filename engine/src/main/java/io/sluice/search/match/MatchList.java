@@ -84,6 +84,7 @@ public final class MatchList {
         long docs = segment.reader().maxDoc();
         switch (condition) {
             case Condition.HasTerm has -> docs = has.term().docFreq(segment);
+            case Condition.HasAny any -> docs = any.set().bound(segment);
             case Condition.All all -> {
                 for (Condition member : all.required()) docs = docs == 0 ? 0 : Math.min(docs, bound(member, segment));
             }

@@ -58,6 +58,23 @@ public final class OpeningCost {
         };
     }
 
+    /** Whether it has a prefix or a long list of terms, which is cheap to open only as a condition. */
+    public static boolean hasASet(Condition condition) {
+        return switch (condition) {
+            case Condition.All all -> someHaveASet(all.required()) || someHaveASet(all.excluded());
+            case Condition.HasChild nested -> hasASet(nested.child());
+            case Condition.Any any -> someHaveASet(any.members());
+            default -> condition instanceof Condition.HasAny;
+        };
+    }
+
+    private static boolean someHaveASet(Iterable<Condition> members) {
+        for (Condition member : members) {
+            if (hasASet(member)) return true;
+        }
+        return false;
+    }
+
     private static boolean allAreLow(Iterable<Condition> members) {
         for (Condition member : members) {
             if (!isLow(member)) return false;

@@ -88,7 +88,9 @@ public sealed interface Technique {
         /** Terms, ranges and their combinations are matched in batches. */
         MATCHERS,
         /** Terms, phrases, nested objects and functions are scored in batches. */
-        SCORERS;
+        SCORERS,
+        /** Plain terms are highlighted as the analyzer yields them, with no index of the text. */
+        MARKERS;
 
         @Override
         public long bit() {
@@ -103,14 +105,16 @@ public sealed interface Technique {
 
         /** Whole answers of a node, for one checkpoint. */
         RESULTS,
-        /** Where terms are in each segment. The next four are kept beside these, and are off with it. */
+        /** Where terms are in each segment. The next five are kept beside these, and are off with it. */
         TERMS,
         /** The decoded documents and impacts of much-read terms. */
         POSTINGS,
         /** Which of a term's decoded postings pass each frequent filter. */
         NOTES,
-        /** A field's terms, for fuzzy words and to rule terms out of small segments. */
+        /** A field's terms, for fuzzy words, suggesters, prefixes and lists of terms, and to rule terms out of segments. */
         VOCABULARIES,
+        /** The documents of short prefixes, and of long lists of terms that come again. */
+        UNIONS,
         /** The lengths of much-scored fields, from which postings get their impacts. */
         NORMS,
         /** The match lists of recent searches. */

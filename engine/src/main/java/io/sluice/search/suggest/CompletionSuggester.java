@@ -1,5 +1,7 @@
 package io.sluice.search.suggest;
 
+import static io.sluice.search.suggest.CompletionQueue.scoreOf;
+
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.field.MappedCompletion;
@@ -10,8 +12,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -26,6 +30,7 @@ import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.StringHelper;
+import org.apache.lucene.util.automaton.CompiledAutomaton;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * @param distinct whether a text is shown only once
  */
 record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) implements Suggester {
+    /** Searching a segment's file costs about as much as reading so many of its terms. */
+    private static final int TERMS_A_SEARCH = 1_024;
+
     private static final Comparator<Find> BEST_FIRST = Comparator.comparingLong(Find::score)
             .reversed()
             .thenComparing(find -> find.completion().form())
@@ -61,10 +69,19 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
                     "[completion] does not support [analyzer], or a field of a [nested] object");
         List<BytesRef> forms = field.formsOfPrefix(basics.text(), AnalysisMeter.forTexts(shard.checkCancelled()));
         FuzzyPrefix near = fuzzy == null || forms.isEmpty() ? null : new FuzzyPrefix(forms, fuzzy);
-        if (near != null) shard.checkCancelled().accept(near.terms.ramBytesUsed());
+        if (near != null) shard.checkCancelled().accept(near.beginnings.ramBytesUsed());
         var best = new Best(basics.size(), distinct, shard.checkCancelled());
         do {
+            var queue = new CompletionQueue(shard.checkCancelled());
+            List<LeafReaderContext> inFiles = new ArrayList<>();
             for (LeafReaderContext segment : shard.reader().leaves()) {
+                Completions held = shard.terms().held(Completions.STRUCTURE, field.name(), segment, TERMS_A_SEARCH);
+                if (held == null) inFiles.add(segment);
+                else if (near != null) queue.add(held, segment, near);
+                else for (BytesRef prefix : forms) queue.add(held, segment, prefix);
+            }
+            best.search(queue, field.name());
+            for (LeafReaderContext segment : inFiles) {
                 Terms terms = Terms.getTerms(segment.reader(), field.name());
                 if (near != null) best.searchNear(terms, near, segment);
                 else for (BytesRef prefix : forms) best.search(terms.iterator(), prefix, segment);
@@ -116,6 +133,31 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
             return kept.size() < size ? 0 : kept.last().score();
         }
 
+        /** It reads from the files only the texts and documents of the forms that may be shown. */
+        void search(CompletionQueue queue, String field) throws IOException {
+            Map<LeafReaderContext, TermsEnum> dictionaries = new HashMap<>();
+            for (var next = queue.next(); next != null && !isTooWeak(next.score(), next.form()); next = queue.next()) {
+                TermsEnum terms = dictionaries.get(next.segment());
+                if (terms == null)
+                    terms = Terms.getTerms(next.segment().reader(), field).iterator();
+                dictionaries.put(next.segment(), terms);
+                BytesRef start = Completion.beginningOf(next.form(), next.weight());
+                BytesRef term = terms.seekCeil(start) == TermsEnum.SeekStatus.END ? null : terms.term();
+                while (term != null
+                        && StringHelper.startsWith(term, start)
+                        && offer(Completion.of(term), next.score(), terms, next.segment())) {
+                    checkCancelled.accept(0);
+                    term = terms.next();
+                }
+            }
+        }
+
+        private boolean isTooWeak(long score, BytesRef form) {
+            if (kept.size() < size || score > leastScore()) return false;
+            return score < leastScore()
+                    || form.compareTo(kept.last().completion().form()) > 0;
+        }
+
         void search(TermsEnum terms, BytesRef prefix, LeafReaderContext segment) throws IOException {
             var start = new BytesRefBuilder();
             start.append((byte) 0);
@@ -139,24 +181,21 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
         }
 
         void searchNear(Terms all, FuzzyPrefix near, LeafReaderContext segment) throws IOException {
-            TermsEnum terms = all.intersect(near.terms, null);
+            CompiledAutomaton wanted = near.terms(checkCancelled);
+            TermsEnum terms = all.intersect(wanted, null);
             for (BytesRef term = terms.next(); term != null; term = terms.next()) {
                 checkCancelled.accept(0);
                 int heaviest = MappedCompletion.heaviestOf(Byte.toUnsignedInt(term.bytes[term.offset]));
                 if (scoreOf(heaviest, near.mostBoost) < leastScore()) return;
                 Completion completion = Completion.of(term);
-                int matched = near.matchedLength(term);
+                int matched = FuzzyPrefix.matchedLength(wanted, term);
                 // An edit may have reached past the analyzed text, into its weight.
                 if (matched > 1 + completion.form().length) continue;
-                int boost = near.boostOf(term, matched);
+                int boost = near.boostOf(new BytesRef(term.bytes, term.offset + 1, matched - 1));
                 if (offer(completion, scoreOf(completion.weight(), boost), terms, segment)) continue;
                 if (completion.weight() == heaviest || scoreOf(heaviest, boost) < leastScore())
-                    terms = all.intersect(near.terms, lastWithBeginning(term, matched));
+                    terms = all.intersect(wanted, lastWithBeginning(term, matched));
             }
-        }
-
-        private static long scoreOf(int weight, int boost) {
-            return weight == 0 || boost == 0 ? (long) weight + boost : (long) weight * boost;
         }
 
         /** No text has a byte of all ones. */

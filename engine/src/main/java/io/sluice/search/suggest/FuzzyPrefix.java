@@ -7,6 +7,7 @@ import io.sluice.json.JsonOptions;
 import io.sluice.search.syntax.Options;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.automaton.Automata;
@@ -18,7 +19,7 @@ import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.apache.lucene.util.automaton.UTF32ToUTF8;
 import org.jspecify.annotations.Nullable;
 
-/** The beginnings that are within a few edits of what was typed. */
+/** The beginnings that are within a few edits of what was typed. One thread uses it. */
 final class FuzzyPrefix {
     private static final int MAX_BYTES = 256;
 
@@ -56,11 +57,12 @@ final class FuzzyPrefix {
         }
     }
 
-    /** The terms that have such a beginning after their grade. */
-    final CompiledAutomaton terms;
+    /** Deterministic, and of bytes. */
+    final Automaton beginnings;
 
     final int mostBoost;
     private final List<BytesRef> forms;
+    private @Nullable CompiledAutomaton terms;
 
     /** The forms are those of the analyzed prefix, and at least one. */
     FuzzyPrefix(List<BytesRef> forms, Rules rules) {
@@ -71,12 +73,23 @@ final class FuzzyPrefix {
                 ? forms.stream().map(FuzzyPrefix::leadingAscii).toList()
                 : forms;
         this.mostBoost = forms.stream().mapToInt(form -> form.length).max().orElseThrow();
-        Automaton any = Operations.union(forms.stream().map(rules::near).toList());
+        List<Automaton> each = forms.stream().map(rules::near).toList();
+        this.beginnings = determinized(each.size() == 1 ? each.getFirst() : Operations.union(each));
+    }
+
+    /** The terms that have such a beginning after their grade. It takes several times longer to make, and only the file needs it. */
+    CompiledAutomaton terms(LongConsumer claim) {
+        if (terms != null) return terms;
         Automaton whole =
-                Operations.concatenate(List.of(Automata.makeCharRange(0, 0xFF), any, Automata.makeAnyBinary()));
+                Operations.concatenate(List.of(Automata.makeCharRange(0, 0xFF), beginnings, Automata.makeAnyBinary()));
+        terms = new CompiledAutomaton(determinized(whole), false, false, true);
+        claim.accept(terms.ramBytesUsed());
+        return terms;
+    }
+
+    private static Automaton determinized(Automaton automaton) {
         try {
-            terms = new CompiledAutomaton(
-                    Operations.determinize(whole, 10 * Operations.DEFAULT_DETERMINIZE_WORK_LIMIT), false, false, true);
+            return Operations.determinize(automaton, 10 * Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
         } catch (TooComplexToDeterminizeException e) {
             throw SluiceException.illegalArgument("the [fuzzy] prefix is too long for its [fuzziness]");
         }
@@ -90,24 +103,24 @@ final class FuzzyPrefix {
     }
 
     /** Of a term's grade and the shortest beginning by which it matches. */
-    int matchedLength(BytesRef term) {
+    static int matchedLength(CompiledAutomaton terms, BytesRef term) {
         int length = 0;
         for (int state = 0; !terms.runAutomaton.isAccept(state); length++)
             state = terms.runAutomaton.step(state, Byte.toUnsignedInt(term.bytes[term.offset + length]));
         return length;
     }
 
-    /** How many of that beginning's first bytes were typed rightly. */
-    int boostOf(BytesRef term, int matchedLength) {
+    /** How many of a beginning's first bytes were typed rightly. */
+    int boostOf(BytesRef beginning) {
         int boost = 0;
         for (BytesRef form : forms) {
             int same = Arrays.mismatch(
                     form.bytes,
                     form.offset,
                     form.offset + form.length,
-                    term.bytes,
-                    term.offset + 1,
-                    term.offset + matchedLength);
+                    beginning.bytes,
+                    beginning.offset,
+                    beginning.offset + beginning.length);
             boost = Math.max(boost, same < 0 ? form.length : same);
         }
         return boost;

@@ -3,11 +3,9 @@ package io.sluice.search.suggest;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.LongConsumer;
 import org.apache.lucene.index.MultiTerms;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.util.BytesRef;
 
 /** How often one field of a shard has a word, or a shingle of several. It looks each up once. */
 final class GramCounts {
@@ -19,26 +17,26 @@ final class GramCounts {
     /** As in OpenSearch, the number of documents stands in for it unless the shard has one segment. */
     final long distinct;
 
-    private final TermsEnum dictionary;
+    private final SuggestShard shard;
+    private final String field;
     private final String separator;
-    private final LongConsumer checkCancelled;
     private final Map<String, Long> known = new HashMap<>();
 
     GramCounts(SuggestShard shard, String field, String separator) throws IOException {
         Terms terms = MultiTerms.getTerms(shard.reader(), field);
         this.total = terms == null ? 0 : terms.getSumTotalTermFreq();
         this.distinct = terms == null || terms.size() < 0 ? shard.reader().maxDoc() : terms.size();
-        this.dictionary = terms == null ? TermsEnum.EMPTY : terms.iterator();
+        this.shard = shard;
+        this.field = field;
         this.separator = separator;
-        this.checkCancelled = shard.checkCancelled();
     }
 
     double of(String... words) throws IOException {
         String gram = words.length == 1 ? words[0] : String.join(separator, words);
         Long count = known.get(gram);
         if (count == null) {
-            checkCancelled.accept(BYTES_EACH + 2L * gram.length());
-            count = dictionary.seekExact(new BytesRef(gram)) ? dictionary.totalTermFreq() : 0;
+            shard.checkCancelled().accept(BYTES_EACH + 2L * gram.length());
+            count = shard.totalTermFreq(new Term(field, gram));
             known.put(gram, count);
         }
         return count.doubleValue();

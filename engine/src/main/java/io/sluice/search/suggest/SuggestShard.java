@@ -7,11 +7,14 @@ import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.AnalyzedWord;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedTerms;
+import io.sluice.search.term.ShardTermStates;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record SuggestShard(
         Schema schema,
         IndexReader reader,
+        ShardTermStates terms,
         IOFunction<JsonNode, Boolean> hasMatch,
         HitJson hits,
         LongConsumer checkCancelled) {
@@ -38,6 +42,18 @@ public record SuggestShard(
         if (field instanceof MappedTerms terms) return terms;
         throw SluiceException.illegalArgument(
                 field == null ? "no mapping found for field [" + name + "]" : "[suggest] does not support " + field);
+    }
+
+    /** Deleted documents count. */
+    int docFreq(Term term) throws IOException {
+        TermStatistics found = terms.statisticsOf(term);
+        return found == null ? 0 : (int) found.docFreq();
+    }
+
+    /** Likewise. */
+    long totalTermFreq(Term term) throws IOException {
+        TermStatistics found = terms.statisticsOf(term);
+        return found == null ? 0 : found.totalTermFreq();
     }
 
     /** By the analyzer of that name, or else by the field's own for searches. */

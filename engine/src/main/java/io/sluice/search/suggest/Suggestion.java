@@ -70,7 +70,7 @@ record Suggestion(String text, int offset, int length, double cutoff, List<Propo
             if (hit != null) {
                 Map<String, RawJson> members =
                         new LinkedHashMap<>(Map.of("text", RawJson.of(Json.MAPPER.writeValueAsBytes(text))));
-                members.putAll(RawJson.of(InnerTotals.shown(hit.getBytes(StandardCharsets.UTF_8), totalAsInt))
+                members.putAll(RawJson.ofValid(InnerTotals.shown(hit.getBytes(StandardCharsets.UTF_8), totalAsInt))
                         .members());
                 json.writeRawValue(RawJson.object(members).toString());
                 return;

@@ -17,7 +17,7 @@ record TermSuggester(Speller speller) implements Suggester {
         List<Suggestion> found = new ArrayList<>();
         for (AnalyzedWord word : shard.words(basics.text(), basics.field(), basics.analyzer())) {
             List<Proposal> options = Arrays.stream(
-                            speller.near(new Term(basics.field(), word.text()), basics.shardSize(), shard.reader()))
+                            speller.near(new Term(basics.field(), word.text()), basics.shardSize(), shard))
                     .map(near -> new Proposal(near.string, near.score, near.freq, null, null, null))
                     .toList();
             found.add(new Suggestion(

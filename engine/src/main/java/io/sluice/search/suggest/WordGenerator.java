@@ -7,7 +7,6 @@ import io.sluice.search.syntax.Options;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.spell.SuggestWord;
 import org.jspecify.annotations.Nullable;
@@ -47,12 +46,11 @@ record WordGenerator(
         List<AnalyzedWord> filtered = before == null ? List.of() : shard.words(typed, field, before);
         Term term =
                 new Term(field, filtered.isEmpty() ? typed : filtered.getLast().text());
-        IndexReader reader = shard.reader();
+        long words = shard.reader().getSumTotalTermFreq(field);
         List<Candidate> found = new ArrayList<>();
-        for (SuggestWord near : speller.replacing(term, reader.docFreq(term), size, reader)) {
+        for (SuggestWord near : speller.replacing(term, shard.docFreq(term), size, shard)) {
             double promise = near.score
-                    * ((double) (reader.totalTermFreq(new Term(field, near.string)) + 1)
-                            / (double) (reader.getSumTotalTermFreq(field) + 1));
+                    * ((double) (shard.totalTermFreq(new Term(field, near.string)) + 1) / (double) (words + 1));
             if (after == null) {
                 found.add(new Candidate(near.string, near.score, promise));
                 continue;

@@ -50,6 +50,18 @@ final class FuzzyTerms {
         return fuzzyTerms.search(field) ? fuzzyTerms.nearest(most, termStates) : null;
     }
 
+    /** Returns false, and tells of none, if some segment's terms are not in memory. */
+    static boolean visit(FuzzyQuery query, ShardField field, ShardTermStates.NeighbourVisitor visitor)
+            throws IOException {
+        if (!FuzzyWord.takes(query)) return false;
+        FuzzyTerms fuzzyTerms = new FuzzyTerms(query);
+        if (!fuzzyTerms.search(field)) return false;
+        List<Found> all = new ArrayList<>(fuzzyTerms.found.values());
+        all.sort(Comparator.comparing(one -> one.text));
+        for (Found one : all) visitor.visit(one.text, one.likeness);
+        return true;
+    }
+
     private boolean search(ShardField field) throws IOException {
         boolean nearCodes =
                 Vocabulary.digitsOf(query.getTerm().bytes()) + word.maxEdits >= Vocabulary.LEAST_DIGITS_OF_A_CODE;

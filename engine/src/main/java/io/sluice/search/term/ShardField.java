@@ -9,6 +9,7 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.CollectionStatistics;
+import org.apache.lucene.util.Accountable;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ final class ShardField {
     private final @Nullable AtomicReferenceArray<@Nullable TermsEnum> idle;
     private final Map<BytesRef, @Nullable SegmentTerm[]> booleans = new ConcurrentHashMap<>(2);
     private final Vocabularies.@Nullable Slot[] slots;
+    private final Map<TermStructure<?>, Vocabularies.@Nullable Holder<?>[]> holders = new ConcurrentHashMap<>(2);
     private volatile @Nullable CollectionStatistics statistics;
 
     /** @param keepsDictionaries false to open one for each use. Nothing counts those that are kept. */
@@ -66,9 +68,28 @@ final class ShardField {
     Vocabularies.@Nullable Slot vocabulary(LeafReaderContext segment) {
         Vocabularies.Slot known = slots[segment.ord];
         if (known != null || all.vocabularies == null) return known;
-        if (LiveSegment.of(segment.reader()).position().amends(name)) return null;
-        known = all.vocabularies.of(LiveSegment.of(segment.reader()), name);
+        if (isAmended(segment)) return null;
+        known = (Vocabularies.Slot) all.vocabularies.of(LiveSegment.of(segment.reader()), name, Vocabulary.Part.WORDS);
         slots[segment.ord] = known;
         return known;
+    }
+
+    /** Likewise. Once the largest segment holds it, merged segments arrive with it. */
+    @SuppressWarnings("unchecked") // The structure is the key.
+    <T extends Accountable> Vocabularies.@Nullable Holder<T> holder(
+            TermStructure<T> structure, LeafReaderContext segment) {
+        if (all.vocabularies == null) return null;
+        Vocabularies.@Nullable Holder<?>[] each = holders.get(structure);
+        if (each == null) each = holders.computeIfAbsent(structure, _ -> new Vocabularies.Holder<?>[slots.length]);
+        Vocabularies.Holder<?> known = each[segment.ord];
+        if (known == null && !isAmended(segment)) {
+            each[segment.ord] = known = all.vocabularies.of(LiveSegment.of(segment.reader()), name, structure);
+            if (segment.ord == all.largest && known.held != null) known.keepReady(segment.reader());
+        }
+        return (Vocabularies.Holder<T>) known;
+    }
+
+    boolean isAmended(LeafReaderContext segment) {
+        return LiveSegment.of(segment.reader()).position().amends(name);
     }
 }

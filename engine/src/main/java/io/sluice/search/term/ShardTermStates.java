@@ -5,12 +5,22 @@ import io.sluice.search.plan.ShardPlan;
 import io.sluice.search.plan.Technique.Cache;
 import io.sluice.search.plan.Techniques;
 import java.io.IOException;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.FuzzyQuery;
+import org.apache.lucene.search.MultiTermQuery;
+import org.apache.lucene.search.PrefixQuery;
+import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.search.TermStatistics;
+import org.apache.lucene.util.Accountable;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** The terms of one search of one shard. Its hits, its total and its facets all find them here. Any thread may call it. */
@@ -18,6 +28,12 @@ public final class ShardTermStates {
     /** Each may take 3 KB while it reads the file. */
     private static final int MOST_UNCLAIMED_TERMS = 96;
 
+    /** A search keeps the documents of so many sets, and of fewer if a bit for each of the shard's would take more than this. */
+    private static final int MOST_SETS = 32;
+
+    private static final long MOST_BYTES_OF_SETS = 16 << 20;
+
+    private final Map<MultiTermQuery, TermSet> sets = new HashMap<>(0);
     private final AtomicLong unclaimed = new AtomicLong();
     private final ShardFields fields;
     private final int identity;
@@ -71,6 +87,69 @@ public final class ShardTermStates {
         List<KnownTerms.Neighbour> near = FuzzyTerms.of(word, most, fields.get(word.getField()), this);
         if (near != null) plan.onUsed(Cache.VOCABULARIES);
         return near;
+    }
+
+    /** Tells of every term near the word, in order, with Lucene's boost for it. False if Lucene must find them. */
+    public boolean visitNeighbours(FuzzyQuery word, NeighbourVisitor visitor) throws IOException {
+        boolean found = plan.allows(Cache.VOCABULARIES) && FuzzyTerms.visit(word, fields.get(word.getField()), visitor);
+        if (found) plan.onUsed(Cache.VOCABULARIES);
+        return found;
+    }
+
+    @FunctionalInterface
+    public interface NeighbourVisitor {
+        void visit(BytesRef term, float likeness) throws IOException;
+    }
+
+    /** Null if no document has it. It suits terms that most often no segment has, since it keeps nothing of those. */
+    public @Nullable TermStatistics statisticsOf(Term term) throws IOException {
+        ShardField field = fields.get(term.field());
+        long hash = TermFilter.hash(term.bytes());
+        BitSet likely = new BitSet();
+        for (LeafReaderContext segment : fields.segments) {
+            TermFilter filter = held(TermFilter.STRUCTURE, field, segment, Vocabularies.TERMS_A_LOOK_UP);
+            if (filter == null || filter.mayHave(hash)) likely.set(segment.ord);
+        }
+        if (likely.isEmpty()) return null;
+        ShardTerm found = find(term);
+        found.isOnlyIn(likely);
+        return found.statistics();
+    }
+
+    /**
+     * Null if the caller must read the file. It is made once searches have spent as much on the file as that takes.
+     *
+     * @param work what the caller would spend on the file, in terms read
+     */
+    public <T extends Accountable> @Nullable T held(
+            TermStructure<T> structure, String field, LeafReaderContext segment, long work) throws IOException {
+        return held(structure, fields.get(field), segment, work);
+    }
+
+    <T extends Accountable> @Nullable T held(
+            TermStructure<T> structure, ShardField field, LeafReaderContext segment, long work) throws IOException {
+        Vocabularies.Holder<T> holder = plan.allows(Cache.VOCABULARIES) ? field.holder(structure, segment) : null;
+        T known = holder == null ? null : work == 0 ? holder.held : holder.after(work, segment.reader());
+        if (known != null) plan.onUsed(Cache.VOCABULARIES);
+        return known;
+    }
+
+    /**
+     * The same for equal queries. Null unless it is a prefix or a list of terms, and if the search has too many already.
+     *
+     * @param listener is told of further bytes, or of none, and throws to stop the work
+     */
+    public synchronized @Nullable TermSet setOf(MultiTermQuery query, LongConsumer listener) {
+        TermSet set = sets.get(query);
+        long bytes = (sets.size() + 1L) * fields.shard.maxDoc() / Byte.SIZE;
+        if (set != null || sets.size() == MOST_SETS || bytes > MOST_BYTES_OF_SETS) return set;
+        set = switch (query) {
+            case PrefixQuery prefix -> new PrefixSet(prefix, fields.get(query.getField()), this, listener);
+            case TermInSetQuery list -> new ListedSet(list, fields.get(query.getField()), this, listener);
+            default -> null;
+        };
+        if (set != null) sets.put(query, set);
+        return set;
     }
 
     /** Whether the search may open so many more terms of a set without claiming their memory, as Lucene's clauses do. */

@@ -10,14 +10,18 @@ import org.apache.lucene.index.IndexReader.CacheKey;
 import org.apache.lucene.index.IndexReader.ClosedListener;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.Terms;
+import org.apache.lucene.util.Accountable;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link Vocabulary vocabularies} that repay holding. Any thread may call it. */
+/** The {@link TermStructure}s that repay holding, for each field of each segment. Any thread may call it. */
 final class Vocabularies {
+    /** Looking a term up in the file costs about as much as reading this many in order. */
+    static final int TERMS_A_LOOK_UP = 64;
+
     private static final int BYTES_AN_ENTRY = 350;
 
     /** So many of the largest would fill the cache, so none pushes out most others. */
-    private static final int LEAST_VOCABULARIES = 4;
+    private static final int LEAST_VOCABULARIES = 6;
 
     /** A search reads so many terms itself, in about a millisecond. */
     private static final int MOST_TERMS_READ_AT_ONCE = 16_384;
@@ -26,23 +30,23 @@ final class Vocabularies {
     private static final int TERMS_A_TERM_OF_A_REMAINDER = 64;
 
     /** Equal keys are one listener. */
-    private record Key(Vocabularies all, CacheKey segment, String field, boolean ofCodes) implements ClosedListener {
+    record Key(Vocabularies all, CacheKey segment, String field, TermStructure<?> structure) implements ClosedListener {
         @Override
         public void onClose(CacheKey closed) {
             all.slots.asMap().remove(this);
         }
     }
 
-    private record WordsOf(String field) {}
+    private record Recipe(String field, TermStructure<?> structure) {}
 
     private record Remainder(Object other, Vocabulary terms) {}
 
-    /** The words, or the codes, of one field of one segment. */
-    final class Slot {
-        private final Key key;
-        private final AtomicBoolean reading = new AtomicBoolean();
-        volatile @Nullable Vocabulary held;
-        private volatile @Nullable Remainder remainder;
+    /** The place for one structure of one field of one segment. */
+    class Holder<T extends Accountable> {
+        final Key key;
+        final AtomicBoolean reading = new AtomicBoolean();
+        private final TermStructure<T> structure;
+        volatile @Nullable T held;
 
         /** What searches have spent on the file, in terms read. Counts that race may be lost. */
         private long spent;
@@ -50,22 +54,19 @@ final class Vocabularies {
         /** Only reading it tells, so it is not tried again. */
         private volatile boolean tooLarge;
 
-        private Slot(Key key) {
+        private Holder(Key key, TermStructure<T> structure) {
             this.key = key;
-        }
-
-        Slot ofCodes(LeafReader segment) {
-            return of(LiveSegment.of(segment), key.field, true);
+            this.structure = structure;
         }
 
         /** It is read once searches have spent as much as that takes. Null until then, and if it has no room. */
-        @Nullable
-        Vocabulary after(long work, LeafReader segment) throws IOException {
-            long count = Terms.getTerms(segment, key.field).size();
+        final @Nullable T after(long work, LeafReader segment) throws IOException {
+            if (held != null || tooLarge) return held;
+            Terms terms = Terms.getTerms(segment, key.field);
+            long price = structure.work(terms);
             spent += work;
-            if (held != null || tooLarge || count < 0 || spent < count || !reading.compareAndSet(false, true))
-                return held;
-            if (count <= MOST_TERMS_READ_AT_ONCE) read(segment);
+            if (terms.size() < 0 || spent < price || !reading.compareAndSet(false, true)) return held;
+            if (price <= MOST_TERMS_READ_AT_ONCE) read(segment);
             else LiveSegment.of(segment).buildAside(this::read);
             return held;
         }
@@ -74,10 +75,10 @@ final class Vocabularies {
             try {
                 Terms terms = Terms.getTerms(segment, key.field);
                 long maxBytes = Math.min(1 << 30, slots.limitBytes() / LEAST_VOCABULARIES);
-                long bytes = Math.min(maxBytes, Vocabulary.guessBytes(terms.size()));
+                long bytes = Math.min(maxBytes, structure.guessBytes(terms));
                 try (HeapCache.Room room = slots.roomToBuild(bytes)) {
                     if (room == null) return;
-                    held = Vocabulary.read(terms, key.ofCodes, Math.min(maxBytes, 4 * bytes));
+                    held = structure.read(terms, Math.min(maxBytes, 4 * bytes));
                     tooLarge = held == null;
                 }
                 slots.put(key, this);
@@ -85,6 +86,29 @@ final class Vocabularies {
                 spent = 0;
                 reading.set(false);
             }
+        }
+
+        /** A merged segment is to arrive with the same. */
+        final void keepReady(LeafReader segment) {
+            keepRecipe(LiveSegment.of(segment), key.field, structure);
+        }
+
+        long bytes() {
+            T known = held;
+            return BYTES_AN_ENTRY + (known == null ? 0 : known.ramBytesUsed());
+        }
+    }
+
+    /** That of the words, or the codes. */
+    final class Slot extends Holder<Vocabulary> {
+        private volatile @Nullable Remainder remainder;
+
+        private Slot(Key key, Vocabulary.Part part) {
+            super(key, part);
+        }
+
+        Slot ofCodes(LeafReader segment) {
+            return (Slot) of(LiveSegment.of(segment), key.field, Vocabulary.Part.CODES);
         }
 
         /** At least those of its own terms that the other lacks. Segments have mostly the same words. */
@@ -103,40 +127,36 @@ final class Vocabularies {
             return own;
         }
 
-        /** A merged segment is to arrive with the words of this field. */
-        void keepReady(LeafReader segment) {
-            keepWordsReady(LiveSegment.of(segment), key.field);
-        }
-
-        private long bytes() {
-            Vocabulary known = held;
+        @Override
+        long bytes() {
             Remainder rest = remainder;
-            return BYTES_AN_ENTRY + (known == null ? 0 : known.bytes()) + (rest == null ? 0 : rest.terms.bytes());
+            return super.bytes() + (rest == null ? 0 : rest.terms.ramBytesUsed());
         }
     }
 
-    private final HeapCache<Key, Slot> slots;
+    final UnionCache unions;
+    private final HeapCache<Key, Holder<?>> slots;
 
     Vocabularies(MemoryLedger memory) {
-        this.slots = memory.cache("vocabularies", memory.heapBytes() / 32, (_, slot) -> slot.bytes());
+        this.slots = memory.cache("vocabularies", memory.heapBytes() / 16, (_, slot) -> slot.bytes());
+        this.unions = new UnionCache(memory);
     }
 
-    /** That of the words. The segment is open. */
-    Slot of(LiveSegment segment, String field) {
-        return of(segment, field, false);
-    }
-
-    private Slot of(LiveSegment segment, String field, boolean ofCodes) {
-        Key key = new Key(this, segment.coreKey().getKey(), field, ofCodes);
-        Slot known = slots.getIfPresent(key);
-        if (known != null) return known;
+    /** The segment is open. */
+    @SuppressWarnings("unchecked") // The structure is part of the key.
+    <T extends Accountable> Holder<T> of(LiveSegment segment, String field, TermStructure<T> structure) {
+        Key key = new Key(this, segment.coreKey().getKey(), field, structure);
+        Holder<?> known = slots.getIfPresent(key);
+        if (known != null) return (Holder<T>) known;
         segment.coreKey().addClosedListener(key);
-        return slots.get(key, Slot::new);
+        return (Holder<T>) slots.get(
+                key,
+                _ -> structure instanceof Vocabulary.Part part ? new Slot(key, part) : new Holder<>(key, structure));
     }
 
-    private void keepWordsReady(LiveSegment segment, String field) {
-        segment.keepReady(new WordsOf(field), merged -> {
-            Slot slot = of(merged, field);
+    private void keepRecipe(LiveSegment segment, String field, TermStructure<?> structure) {
+        segment.keepReady(new Recipe(field, structure), merged -> {
+            Holder<?> slot = of(merged, field, structure);
             if (slot.held == null && slot.reading.compareAndSet(false, true)) slot.read(merged);
         });
     }
