@@ -1,5 +1,6 @@
 package io.sluice.load;
 
+import java.util.function.Supplier;
 import io.sluice.id.ShardId;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,7 @@ public final class LoadMeter {
         this.sampledAtNanos = settledAtNanos;
         this.cheap = new Quoted(settledAtNanos);
         this.costly = new Quoted(settledAtNanos);
-        this.shards = new ShardMeter(settledAtNanos);
+        this.shards = new ShardMeter(processors, settledAtNanos);
     }
 
     /** For a search that has just come. */
@@ -89,9 +90,10 @@ public final class LoadMeter {
      * Call it a few times a second.
      *
      * @param seqNos the newest operation of each copy that has caught up
+     * @param indexing is asked only every few seconds
      */
-    public synchronized NodeLoad report(boolean warm, List<ShardId> coldCopies, Map<ShardId, Long> seqNos) {
-        return new NodeLoad(warm, coldCopies, processors, shards.costs(seqNos, nanos.getAsLong()));
+    public synchronized NodeLoad report(boolean warm, List<ShardId> coldCopies, Map<ShardId, Long> seqNos, Supplier<IndexingTotals> indexing) {
+        return new NodeLoad(warm, coldCopies, processors, shards.costs(seqNos, indexing, nanos.getAsLong()));
     }
 
     private void settle(long now) {

@@ -1,5 +1,6 @@
 package io.sluice.load;
 
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.id.ShardId;
@@ -67,14 +68,29 @@ class LoadMeterTest {
     void aShardsCostIsThatOfTheLastWholeWindow() {
         ShardId shard = new ShardId("a", 0);
         now += 5_000 * MILLI;
-        assertThat(meter.report(true, List.of(), Map.of(shard, 7_000L)).costs())
+        assertThat(meter.report(true, List.of(), Map.of(shard, 7_000L), () -> IndexingTotals.NONE).costs())
                 .as("loading is not writing")
                 .isEmpty();
         meter.onSearched(shard, 1_000 * MILLI);
-        assertThat(meter.report(true, List.of(), Map.of(shard, 7_010L)).costs()).isEmpty();
+        assertThat(meter.report(true, List.of(), Map.of(shard, 7_010L), () -> IndexingTotals.NONE).costs()).isEmpty();
         now += 5_000 * MILLI;
-        assertThat(meter.report(true, List.of(), Map.of(shard, 7_050L)).costs())
+        assertThat(meter.report(true, List.of(), Map.of(shard, 7_050L), () -> IndexingTotals.NONE).costs())
                 .isEqualTo(Map.of(shard, new ShardCost(200, 600)));
+    }
+
+    @Test
+    void aFeedFillsANodeOnlyIfItsProcessorsAreNearlyFull() {
+        ShardId shard = new ShardId("a", 0);
+        long busy = 5_000 * MILLI * scheduler.threads();
+        assertThat(costAfterAWindow(shard, 90_000_000, busy)).as("a replay").isNull();
+        assertThat(costAfterAWindow(shard, 100_000_000, 2 * busy)).isEqualTo(new ShardCost(0, 0, 2_000_000, true));
+        assertThat(costAfterAWindow(shard, 110_000_000, 5 * busy / 2)).isEqualTo(new ShardCost(0, 0, 2_000_000, false));
+    }
+
+    private @Nullable ShardCost costAfterAWindow(ShardId shard, long indexedBytes, long cpuNanos) {
+        now += 5_000 * MILLI;
+        IndexingTotals totals = new IndexingTotals(Map.of(shard, indexedBytes), cpuNanos);
+        return meter.report(true, List.of(), Map.of(shard, 0L), () -> totals).costs().get(shard);
     }
 
     private void work(int jobs, long millis, SearchJobKind... kinds) {

@@ -1,5 +1,6 @@
 package io.sluice.index;
 
+import io.sluice.index.writer.Load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.id.CheckpointId;
@@ -80,7 +81,7 @@ class RandomHistoryTest {
             write(writer, random, IDS);
             for (int step = 0; step < STEPS; step++) {
                 // A load keeps its documents in drafts.
-                writer.setLoading(step % 30 >= 18);
+                writer.setLoad(step % 30 >= 18 ? Load.FULL : Load.NONE);
                 write(writer, random, random.nextInt(80));
                 Node node = nodes.get(random.nextInt(nodes.size()));
                 int action = random.nextInt(100);

@@ -1,5 +1,6 @@
 package io.sluice.index;
 
+import io.sluice.index.writer.Load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -69,7 +70,7 @@ class RefusedBlocksTest {
                 Closeable _ = storage::close) {
             ShardWriter writer = storage.openWriter(1, null, Analyzers.KEYWORD, link);
             for (int checkpoint = 1; checkpoint <= 60; checkpoint++) {
-                writer.setLoading(random.nextInt(4) == 0);
+                writer.setLoad(random.nextInt(4) == 0 ? Load.FULL : Load.NONE);
                 // Lucene sorts by blocks only once it has taken a whole one.
                 int mostOffers = random.nextBoolean() ? 0 : 3;
                 for (int left = random.nextInt(1, 8); left > 0; left--) {

@@ -1,5 +1,6 @@
 package io.sluice.index;
 
+import io.sluice.index.writer.Load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,7 +57,7 @@ class ShardWriterTest extends ShardTestBase {
 
     @Test
     void aForcedMergeTakesInTheDraftsOfALoad() throws IOException {
-        writer.setLoading(true);
+        writer.setLoad(Load.FULL);
         writeSegments(2);
         putRange(100, 105, "drafted");
         writer.forceMerge(1);

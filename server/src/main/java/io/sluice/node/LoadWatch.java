@@ -1,5 +1,9 @@
 package io.sluice.node;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import io.sluice.write.primary.Primaries;
+import io.sluice.load.IndexingTotals;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus.CopyStatus;
 import io.sluice.cluster.NodeStatus.PrimaryState;
@@ -15,7 +19,6 @@ import io.sluice.runtime.Clock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 
 /** Tells the {@link LoadMeter} what this node is doing besides searching, each time that its status is made. For one fiber. */
 final class LoadWatch {
@@ -24,7 +27,7 @@ final class LoadWatch {
     private final Replication replication;
     private final WarmthReporter warmth;
     private final LoadMeter meter;
-    private final LongSupplier writeDelayMillis;
+    private final Primaries writes;
     private final Duties duties = new Duties();
 
     LoadWatch(
@@ -33,13 +36,13 @@ final class LoadWatch {
             Replication replication,
             WarmthReporter warmth,
             LoadMeter meter,
-            LongSupplier writeDelayMillis) {
+            Primaries writes) {
         this.clock = clock;
         this.cluster = cluster;
         this.replication = replication;
         this.warmth = warmth;
         this.meter = meter;
-        this.writeDelayMillis = writeDelayMillis;
+        this.writes = writes;
     }
 
     NodeLoad given(List<CopyStatus> copies, List<PrimaryStatus> primaries) {
@@ -47,7 +50,7 @@ final class LoadWatch {
         long now = clock.millis();
         if (cluster.isController() && !cluster.layout().controller().equals(cluster.localNode()))
             duties.onCampaigning(now);
-        duties.onPrimaries(!primaries.isEmpty(), takingOver, writeDelayMillis.getAsLong(), now);
+        duties.onPrimaries(!primaries.isEmpty(), takingOver, writes.delayMillis(), now);
         meter.setDuty(duties.duty(primaries.stream().anyMatch(this::isShorthanded), now));
         Map<ShardId, Long> seqNos = new HashMap<>();
         for (CopyStatus status : copies) {
@@ -55,7 +58,13 @@ final class LoadWatch {
             if (copy != null && status.serving()) seqNos.put(status.shard(), copy.appliedSeqNo());
         }
         List<ShardId> cold = warmth.coldAmong(copies);
-        return meter.report(warmth.isWarm(), cold, seqNos);
+        return meter.report(warmth.isWarm(), cold, seqNos, this::indexing);
+    }
+
+    private IndexingTotals indexing() {
+        return new IndexingTotals(
+                writes.indexedBytes(),
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime());
     }
 
     private boolean isShorthanded(PrimaryStatus primary) {

@@ -54,7 +54,7 @@ final class Goals {
     }
 
     private void choose(ShardState shard) {
-        boolean stayPut = !shard.goal().isEmpty() && (shard.pin != Pin.NONE || !calm);
+        boolean stayPut = !shard.goal().isEmpty() && (shard.pin != Pin.NONE || !calm || shard.feedsOn != null);
         NodeState primary = choosePrimary(shard, stayPut);
         if (primary == null) return;
         List<NodeState> chosen = new ArrayList<>(List.of(primary));
@@ -92,6 +92,7 @@ final class Goals {
                 return shard.goal().getFirst();
             shard.pin = Pin.COPIES;
         }
+        if (shard.feedsOn != null && shard.pin == Pin.NONE && canLead.test(shard.feedsOn)) return shard.feedsOn;
         NodeState writer = group.writer != null && canLead.test(group.writer) ? group.writer : null;
         if (writer != null && (!stayPut || shard.goal().contains(writer))) return writer;
         Comparator<NodeState> preference = Comparator.comparing((NodeState node) -> !shard.isMeantToLead(node))

@@ -38,6 +38,7 @@ public final class Planner {
     private final CopySteps copySteps = new CopySteps();
     private final RequestShares shares;
     private final Balancer balancer;
+    private final FeedSpread feedSpread;
     private final Absences absences;
     private final Set<NodeState> leaving = new LinkedHashSet<>();
 
@@ -62,6 +63,7 @@ public final class Planner {
         this.absences = new Absences(replaceAfter);
         this.state = new ClusterState(previous, nowMillis);
         this.balancer = new Balancer(state, shares);
+        this.feedSpread = new FeedSpread(state, shares);
         this.coldStart = new ColdStart(state, nowMillis);
         for (NodeState node : state.nodes.values()) {
             node.controller = node.name.equals(controller);
@@ -274,6 +276,7 @@ public final class Planner {
         GroupWeights weights = new GroupWeights(groups);
         HomeGroups.balance(groups, weights);
         balancer.round(weights, nowMillis);
+        feedSpread.round(nowMillis);
     }
 
     /** While all of them are being drained they keep their seats, since only a shard with a group gets a primary. */

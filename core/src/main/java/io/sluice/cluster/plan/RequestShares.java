@@ -59,7 +59,18 @@ final class RequestShares {
 
     /** Whether one more node may follow a writer, and still leave the rest for loading, merges and takeovers. */
     boolean affordsAnotherFollower() {
-        return cap == 0 || totalNeed + NEED_PER_WRITER_FOLLOWED <= MOST_FOR_STEADY_NEEDS * cap;
+        return affords(NEED_PER_WRITER_FOLLOWED);
+    }
+
+    /** The same for so many more requests a second. */
+    boolean affords(int need) {
+        return cap == 0 || totalNeed + need <= MOST_FOR_STEADY_NEEDS * cap;
+    }
+
+    /** How many more the group needs if each of its members is a writer. */
+    static int needOfSpreading(Group group) {
+        int followers = group.members.size() - 1 + group.searchers.size();
+        return (group.members.size() - 1) * (WRITER_NEED + NEED_PER_WRITER_FOLLOWED * followers);
     }
 
     double shareOf(NodeState node, long nowMillis) {

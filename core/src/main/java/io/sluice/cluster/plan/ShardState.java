@@ -32,6 +32,10 @@ final class ShardState {
     /** Nodes of other groups that are to hold replicas beyond the wanted ones, because it is hot. */
     final List<NodeState> loans = new ArrayList<>();
 
+    /** The member that is to have its primary while a feed lasts; see {@link FeedSpread}. */
+    @Nullable
+    NodeState feedsOn;
+
     /** The shards whose files it started with. */
     List<ShardState> lenders = List.of();
 

@@ -22,6 +22,7 @@ import java.util.function.Predicate;
 public final class FakeReplication {
     static final long SHARD_BYTES = 1L << 30;
     private static final Traits IDLE = new Traits(SHARD_BYTES, 0, 0);
+    static final long INDEXED_BYTES_A_SECOND = 8_000_000;
     private static final int STEPS_TO_LOAD = 3;
 
     record Owner(long term, FakeReplication node, boolean released) {}
@@ -32,6 +33,9 @@ public final class FakeReplication {
     /** The owner records, and how many takeovers had to seal a writer. */
     static final class Bucket {
         final Map<ShardId, Owner> owners = new HashMap<>();
+        /** The bytes a second that are offered to each shard. */
+        final Map<ShardId, Long> feeds = new HashMap<>();
+
         int seals;
         int downloads;
         /** Of a shard's searches, those that its primary answers. */
@@ -129,7 +133,18 @@ public final class FakeReplication {
         double cores = searched ? (traits.searchCores() - spilled) / Math.max(1, sharers) : 0;
         return new ShardCost(
                 Math.round(1_000 * (name.equals(order.primary()) ? cores + spilled : cores) / speed),
-                Math.round(60 * traits.writesPerSecond()));
+                Math.round(60 * traits.writesPerSecond()),
+                name.equals(order.primary()) ? Math.round(bucket.feeds.getOrDefault(shard, 0L) * takenShare()) : 0,
+                name.equals(order.primary()) && bucket.feeds.containsKey(shard) && takenShare() < 1);
+    }
+
+    /** Of what its primaries are fed. */
+    private double takenShare() {
+        long offered = bucket.feeds.entrySet().stream()
+                .filter(feed -> equals(bucket.owners.get(feed.getKey()).node()))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+        return Math.min(1, (double) INDEXED_BYTES_A_SECOND / Math.max(1, offered));
     }
 
     private PrimaryStatus lead(ShardId shard, Assignment order) {

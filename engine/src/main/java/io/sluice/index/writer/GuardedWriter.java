@@ -37,7 +37,7 @@ final class GuardedWriter implements Closeable {
     private final FoldingMergePolicy folding;
     private final AtomicBoolean ended = new AtomicBoolean();
     private final Object reportLock = new Object();
-    private volatile boolean loading;
+    private volatile Load load = Load.NONE;
     private volatile boolean reclaimingAll;
 
     GuardedWriter(
@@ -57,7 +57,7 @@ final class GuardedWriter implements Closeable {
         this.tiers = new ShardMergePolicy(home.maxSegmentBytes(), this::docsInShard);
         this.folding = new FoldingMergePolicy(
                 new CrowdingMergePolicy(
-                        new LoadMergePolicy(tiers, home.maxSegmentBytes(), () -> loading),
+                        new LoadMergePolicy(tiers, home.maxSegmentBytes(), () -> load),
                         home.cores().memory()::pressure,
                         home.cores().memory()::isNodeFull),
                 amender);
@@ -147,12 +147,12 @@ final class GuardedWriter implements Closeable {
     }
 
     boolean isLoading() {
-        return loading;
+        return load != Load.NONE;
     }
 
-    void setLoading(boolean now) throws IOException {
-        boolean ends = loading && !now;
-        loading = now;
+    void setLoad(Load now) throws IOException {
+        boolean ends = isLoading() && now == Load.NONE;
+        load = now;
         if (ends) change(writer::maybeMerge);
     }
 

@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.apache.lucene.index.FilterMergePolicy;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.MergePolicy;
@@ -34,6 +34,8 @@ final class LoadMergePolicy extends FilterMergePolicy {
     private static final int LARGEST_OVER_SMALLEST_PILE = 16;
     /** Each segment costs every search some microseconds, and every copy a mapping. */
     private static final int WIDEST = 500;
+    /** A thin load would take many minutes to fill a pile, and its flushes would slow searches all that time. */
+    private static final int WIDEST_IF_THIN = 32;
     /** More small segments than the other policy leaves, so these are what remains of a load. */
     private static final int LEFT_OVER = 30;
     /** About as many as the tiers would allow a shard of their total size. */
@@ -46,15 +48,15 @@ final class LoadMergePolicy extends FilterMergePolicy {
 
     private final long maxSegmentBytes;
     private final long largestPile;
-    private final BooleanSupplier loading;
+    private final Supplier<Load> load;
     /** Lucene plans one merge at a time. Negative unless a load lasts. */
     private long settledBeforeLoad = -1;
 
-    LoadMergePolicy(MergePolicy otherwise, long maxSegmentBytes, BooleanSupplier loading) {
+    LoadMergePolicy(MergePolicy otherwise, long maxSegmentBytes, Supplier<Load> load) {
         super(otherwise);
         this.maxSegmentBytes = maxSegmentBytes;
         this.largestPile = Math.min(LARGEST_PILE_BYTES, maxSegmentBytes);
-        this.loading = loading;
+        this.load = load;
     }
 
     @Override
@@ -64,11 +66,13 @@ final class LoadMergePolicy extends FilterMergePolicy {
         List<SegmentCommitInfo> small = new ArrayList<>();
         List<SegmentCommitInfo> joinable = new ArrayList<>();
         Set<SegmentCommitInfo> leftAlone = new HashSet<>();
+        Load now = load.get();
+        long smallMergedBytes = now == Load.THIN ? 0 : smallestPile / 2;
         long settledBytes = 0;
         long leastLeftAlone = Math.clamp(bytesOf(segments) / 8, smallestPile / 2, largestPile / 6);
         for (SegmentCommitInfo segment : segments) {
             boolean free = !context.getMergingSegments().contains(segment);
-            if (free && segment.sizeInBytes() < (isFlush(segment) ? largestPile : smallestPile / 2)) {
+            if (free && segment.sizeInBytes() < (isFlush(segment) ? largestPile : smallMergedBytes)) {
                 small.add(segment);
                 continue;
             }
@@ -77,7 +81,7 @@ final class LoadMergePolicy extends FilterMergePolicy {
             if (free && isJoinable(segment)) joinable.add(segment);
         }
         if (leftAlone.size() > MOST_LEFT_ALONE) leftAlone.clear();
-        boolean goesOn = loading.getAsBoolean();
+        boolean goesOn = now != Load.NONE;
         long loadedBytes = settledBeforeLoad < 0 ? 0 : bytesOf(segments) - settledBeforeLoad;
         if (!goesOn || settledBeforeLoad < 0) settledBeforeLoad = goesOn ? settledBytes : -1;
         MergeSpecification merges = new MergeSpecification();
@@ -88,7 +92,7 @@ final class LoadMergePolicy extends FilterMergePolicy {
         if (goesOn || small.size() > LEFT_OVER || !first.isEmpty()) {
             long twiceTheLoad = 2 * (settledBytes - settledBeforeLoad);
             long pile = twiceTheLoad < 5 * smallestPile ? smallestPile : Math.min(twiceTheLoad, largestPile);
-            addPiles(small, goesOn ? pile : largestPile, merges);
+            addPiles(small, goesOn ? pile : largestPile, now == Load.THIN ? WIDEST_IF_THIN : WIDEST, merges);
             int piled = merges.merges.stream()
                     .mapToInt(merge -> merge.segments.size())
                     .sum();
@@ -148,12 +152,12 @@ final class LoadMergePolicy extends FilterMergePolicy {
     }
 
     /** Adds the full piles, from the start of the list. */
-    private static void addPiles(List<SegmentCommitInfo> small, long pileBytes, MergeSpecification merges)
+    private static void addPiles(List<SegmentCommitInfo> small, long pileBytes, int widest, MergeSpecification merges)
             throws IOException {
         int from = 0;
         long bytes = 0;
         for (int next = 0; next < small.size(); next++) {
-            if (next - from == WIDEST
+            if (next - from == widest
                     || (next - from > 1 && bytes + small.get(next).sizeInBytes() > pileBytes)) {
                 merges.add(new OneMerge(small.subList(from, next)));
                 from = next;

@@ -213,8 +213,8 @@ public final class ShardWriter implements Closeable {
     }
 
     /** While a shard is being loaded its documents go to {@link Drafts}, and its small segments pile up, to be merged many at once. */
-    public void setLoading(boolean now) throws IOException {
-        lucene.setLoading(now);
+    public void setLoad(Load now) throws IOException {
+        lucene.setLoad(now);
     }
 
     /** Shows everything written so far to {@link #find}, and frees the memory that it took. */

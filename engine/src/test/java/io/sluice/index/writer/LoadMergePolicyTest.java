@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.lucene.document.BinaryDocValuesField;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
@@ -23,7 +23,7 @@ final class LoadMergePolicyTest {
     private static final int FLUSH_BYTES = 35_000;
     private static final long WIDE_BYTES = 9_600_000;
 
-    private final AtomicBoolean loading = new AtomicBoolean(true);
+    private final AtomicReference<Load> load = new AtomicReference<>(Load.FULL);
     private final Random random = new Random(1);
     private int docsInAFlush = 1;
     private long mergedBytes;
@@ -36,7 +36,7 @@ final class LoadMergePolicyTest {
             assertThat(segments(writer)).isZero();
             for (int i = 0; i < 1_900; i++) flush(writer);
             assertThat(segments(writer)).isBetween(40, 300);
-            loading.set(false);
+            load.set(Load.NONE);
             writer.maybeMerge();
 
             assertThat(segments(writer)).isLessThanOrEqualTo(12);
@@ -77,10 +77,22 @@ final class LoadMergePolicyTest {
         }
     }
 
+    @Test
+    void aThinLoadKeepsFewSegments() throws IOException {
+        load.set(Load.THIN);
+        try (IndexWriter writer = writer()) {
+            for (int i = 0; i < 600; i++) {
+                assertThat(segments(writer)).isLessThan(55);
+                flush(writer);
+            }
+            assertThat(mergedBytes).isLessThan(600L * FLUSH_BYTES * 3 / 2);
+        }
+    }
+
     private void load(IndexWriter writer, int flushes) throws IOException {
         assertThat(segments(writer)).isZero();
         for (int i = 0; i < flushes; i++) flush(writer);
-        loading.set(false);
+        load.set(Load.NONE);
         writer.maybeMerge();
     }
 
@@ -89,7 +101,7 @@ final class LoadMergePolicyTest {
         return new IndexWriter(
                 new ByteBuffersDirectory(),
                 new IndexWriterConfig()
-                        .setMergePolicy(new LoadMergePolicy(tiers, WIDE_BYTES, loading::get))
+                        .setMergePolicy(new LoadMergePolicy(tiers, WIDE_BYTES, load::get))
                         .setMergeScheduler(new SerialMergeScheduler())
                         .setMaxFullFlushMergeWaitMillis(0)
                         .setMergedSegmentWarmer(reader -> {

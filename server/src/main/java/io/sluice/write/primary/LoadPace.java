@@ -1,5 +1,7 @@
 package io.sluice.write.primary;
 
+import java.util.function.LongSupplier;
+import io.sluice.index.writer.Load;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -18,6 +20,12 @@ final class LoadPace {
     /** Thirty times the standard rate, and what each of many shards gets when they are loaded together. */
     private static final long FILLING_BYTES = 4 << 20;
 
+    /** Above a shard's rate in a sale. The shards that get this much are one load, if together they get enough for one. */
+    private static final long FED_BYTES = 2 << 20;
+
+    /** A writer of two cores indexes little more. */
+    private static final long FED_TOGETHER_BYTES = 16 << 20;
+
     /** What a document costs to index beside its bytes. */
     private static final int BYTES_FOR_A_DOCUMENT = 200;
 
@@ -28,6 +36,7 @@ final class LoadPace {
     /** The sources that updates have had to read. Deciding those takes threads too, but makes no segments. */
     private final AtomicLong readThisPeriod = new AtomicLong();
 
+    private final AtomicLong total = new AtomicLong();
     private volatile long lastPeriod;
     private volatile long readLastPeriod;
 
@@ -37,6 +46,7 @@ final class LoadPace {
 
     void onIndexed(int sourceBytes) {
         thisPeriod.addAndGet(BYTES_FOR_A_DOCUMENT + sourceBytes);
+        total.addAndGet(BYTES_FOR_A_DOCUMENT + sourceBytes);
         documentsInARow.incrementAndGet();
     }
 
@@ -58,9 +68,25 @@ final class LoadPace {
         return (int) Math.min(Short.MAX_VALUE, 1 + bytes / BYTES_FOR_A_THREAD);
     }
 
-    /** A load slows searches, so a slow one counts only while it has brought most of the shard. */
-    boolean isLoading(long shardDocs) {
-        return recentBytes() >= (2 * documentsInARow.get() >= shardDocs ? FILLING_BYTES : LOADING_BYTES);
+    /**
+     * A load slows searches, so a slow one counts only while it has brought most of the shard, or is part of a large one.
+     *
+     * @param fedTogether the sum of {@link #fedBytes} over the node's primaries
+     */
+    Load load(long shardDocs, LongSupplier fedTogether) {
+        if (recentBytes() >= (2 * documentsInARow.get() >= shardDocs ? FILLING_BYTES : LOADING_BYTES)) return Load.FULL;
+        return fedBytes() > 0 && fedTogether.getAsLong() >= FED_TOGETHER_BYTES ? Load.THIN : Load.NONE;
+    }
+
+    /** What it has indexed lately, if that is more than everyday updates bring. */
+    long fedBytes() {
+        long recent = recentBytes();
+        return recent >= FED_BYTES ? recent : 0;
+    }
+
+    /** A running total. */
+    long indexedBytes() {
+        return total.get();
     }
 
     private long recentBytes() {

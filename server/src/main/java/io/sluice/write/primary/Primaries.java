@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import java.util.HashMap;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.catalog.CatalogService;
@@ -102,6 +103,13 @@ public final class Primaries implements AutoCloseable {
     /** The longest that a request has now waited for its turn at any primary. */
     public long delayMillis() {
         return active.values().stream().mapToLong(ShardQueue::delayMillis).max().orElse(0);
+    }
+
+    /** For each primary, a running total of the documents that it has indexed whole. */
+    public Map<ShardId, Long> indexedBytes() {
+        Map<ShardId, Long> bytes = new HashMap<>();
+        active.forEach((shard, queue) -> bytes.put(shard, queue.indexedBytes()));
+        return bytes;
     }
 
     /** The Lucene documents of each primary that is near its {@link DocumentLimit}. It does not block. */

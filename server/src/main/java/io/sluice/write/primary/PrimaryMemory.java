@@ -57,6 +57,11 @@ final class PrimaryMemory {
         return Math.clamp(documents.helpers().size() / Math.max(1, rivals), 1, wanted);
     }
 
+    /** See {@link LoadPace#load}. */
+    long fedBytes() {
+        return shards.stream().mapToLong(shard -> shard.pace().fedBytes()).sum();
+    }
+
     /** A batch on every core may index so much plain text unmeasured, and together they stay within the limit. */
     long trustedCharacters(ShardDocuments documents) {
         return unflushed.roomBytes()

@@ -109,7 +109,7 @@ final class PrimaryShard implements Primary {
         this.writer = writer;
         this.link = link;
         this.host = host;
-        this.documents = new ShardDocuments(writer, host.helpers());
+        this.documents = new ShardDocuments(writer, host.helpers(), host.memory()::fedBytes);
         this.ledger = ledger;
         this.space = new ShardSpace(storage, writer);
         this.hold = host.mappings().switchHold(host.scheduler());
@@ -186,6 +186,10 @@ final class PrimaryShard implements Primary {
     /** As {@link ShardWriter#docsInShard}. */
     long docsInShard() {
         return writer.docsInShard();
+    }
+
+    long indexedBytes() {
+        return documents.pace().indexedBytes();
     }
 
     boolean isActive() {

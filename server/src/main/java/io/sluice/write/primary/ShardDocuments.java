@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import java.util.function.LongSupplier;
 import io.sluice.index.document.Amendment;
 import io.sluice.index.document.IndexedBy;
 import io.sluice.index.document.StoredDocument;
@@ -24,6 +25,7 @@ final class ShardDocuments {
     private final ShardWriter writer;
     private final Unflushed unflushed = new Unflushed();
     private final HelperPool helpers;
+    private final LongSupplier fedTogether;
     private final LoadPace pace = new LoadPace();
 
     /** How many threads have indexed at once since the last flush, each into a buffer of its own. */
@@ -32,7 +34,9 @@ final class ShardDocuments {
     private volatile long lastSeqNo = -1;
     private volatile long writerBytes;
 
-    ShardDocuments(ShardWriter writer, HelperPool helpers) {
+    /** @param fedTogether as in {@link LoadPace#load} */
+    ShardDocuments(ShardWriter writer, HelperPool helpers, LongSupplier fedTogether) {
+        this.fedTogether = fedTogether;
         this.helpers = helpers;
         this.writer = writer;
         writer.flushWith((times, work) -> helpers.forEach(times, helpers.size(), _ -> work.run()));
@@ -145,7 +149,7 @@ final class ShardDocuments {
     void tick() throws IOException {
         pace.tick();
         writer.mergeIfCrowded();
-        writer.setLoading(pace.isLoading(writer.docsInShard()));
+        writer.setLoad(pace.load(writer.docsInShard(), fedTogether));
     }
 
     /** @param place where it was found, if that is known */
@@ -190,7 +194,7 @@ final class ShardDocuments {
 
     /** Writes out what several threads have indexed, which a capture would do before its cut. Writes may go on meanwhile. */
     void flushBuffers() throws IOException {
-        writer.setLoading(pace.isLoading(writer.docsInShard()));
+        writer.setLoad(pace.load(writer.docsInShard(), fedTogether));
         int count = buffers.getAndSet(0);
         if (count > 1) writer.flushBuffers(count);
     }

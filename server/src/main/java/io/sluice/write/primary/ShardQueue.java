@@ -142,6 +142,10 @@ final class ShardQueue {
         return primary.docsInShard();
     }
 
+    long indexedBytes() {
+        return primary.indexedBytes();
+    }
+
     long delayMillis() {
         return turns.delay().toMillis();
     }

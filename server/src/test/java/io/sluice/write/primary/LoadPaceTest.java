@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import io.sluice.index.writer.Load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -10,18 +11,26 @@ final class LoadPaceTest {
     @Test
     void aSlowFeedIsALoadOnlyIfItBroughtMostOfTheShard() {
         periods(10, 3_000);
-        assertThat(pace.isLoading(30_000)).isTrue();
-        assertThat(pace.isLoading(100_000)).isFalse();
+        assertThat(pace.load(30_000, pace::fedBytes)).isEqualTo(Load.FULL);
+        assertThat(pace.load(100_000, pace::fedBytes)).isEqualTo(Load.NONE);
         periods(1, 100);
-        assertThat(pace.isLoading(30_100)).isFalse();
+        assertThat(pace.load(30_100, pace::fedBytes)).isEqualTo(Load.NONE);
         periods(1, 3_000);
-        assertThat(pace.isLoading(33_100)).isFalse();
+        assertThat(pace.load(33_100, pace::fedBytes)).isEqualTo(Load.NONE);
     }
 
     @Test
     void aFastOneAlwaysIs() {
         periods(1, 15_000);
-        assertThat(pace.isLoading(30_000_000)).isTrue();
+        assertThat(pace.load(30_000_000, pace::fedBytes)).isEqualTo(Load.FULL);
+    }
+
+    @Test
+    void soIsOneThatIsSpreadOverManyShardsButASaleIsNot() {
+        periods(1, 1_500);
+        assertThat(pace.load(30_000_000, () -> 8 * pace.fedBytes())).isEqualTo(Load.THIN);
+        periods(1, 700);
+        assertThat(pace.load(30_000_000, () -> 1L << 30)).isEqualTo(Load.NONE);
     }
 
     private void periods(int count, int listingsInEach) {

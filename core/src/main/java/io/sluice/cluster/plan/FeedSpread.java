@@ -1,0 +1,207 @@
+package io.sluice.cluster.plan;
+
+import io.sluice.cluster.Layout.Pin;
+import io.sluice.cluster.NodeStatus.PrimaryState;
+import io.sluice.load.ShardCost;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Hands a group's primaries to its other members while a feed fills the writer, and takes them back afterwards. Those members have the
+ * files already, so a move copies nothing. A new controller knows of no spread: it gathers the primaries, and spreads them again if
+ * the feed goes on. journal/spreading-feeds.md has the measurements.
+ */
+final class FeedSpread {
+    private static final Logger LOG = LoggerFactory.getLogger(FeedSpread.class);
+
+    /** Two reports, so a burst is sat out. */
+    private static final long PATIENCE_MILLIS = 4_000;
+
+    /** Until then a new primary's reports are of its start. */
+    private static final long SETTLING_MILLIS = 14_000;
+
+    /** So that a group does not go back and forth. */
+    private static final long REST_MILLIS = 60_000;
+
+    /** With less than this for each processor, something else has filled the node. */
+    private static final long LEAST_BYTES_A_SECOND = 1_000_000;
+
+    /** A node with primaries gives searches half its processors at most; see {@link io.sluice.load.Duty}. */
+    private static final double MOST_SEARCHED_TO_SPREAD = 0.36;
+
+    private static final double MOST_SEARCHED_TO_STAY = 0.45;
+
+    /** A move must leave both its nodes with less than this much of what the full one had. */
+    private static final double MOST_LEFT = 0.9;
+
+    /** A group's feed, from when it first fills a node. */
+    private static final class Feed {
+        long actsAtMillis;
+        /** What the writer took alone, or 0 before any move. */
+        long aloneBytesPerSecond;
+
+        boolean wasSlight;
+
+        Feed(long actsAtMillis) {
+            this.actsAtMillis = actsAtMillis;
+        }
+    }
+
+    private record Move(ShardState shard, NodeState to, double heavier) {}
+
+    private final ClusterState state;
+    private final RequestShares shares;
+    private final Map<Group, Feed> feeds = new HashMap<>();
+
+    FeedSpread(ClusterState state, RequestShares shares) {
+        this.state = state;
+        this.shares = shares;
+    }
+
+    /** Call it every five seconds, which is how often nodes report their costs. */
+    void round(long nowMillis) {
+        feeds.keySet().retainAll(Set.copyOf(state.groups.all()));
+        int promised = feeds.keySet().stream().mapToInt(FeedSpread::requestsToCome).sum();
+        for (Group group : state.groups.all()) {
+            Feed feed = feeds.get(group);
+            boolean isSpread = feed != null && feed.aloneBytesPerSecond > 0;
+            for (ShardState shard : group.shards) {
+                if (shard.feedsOn != null && !(isSpread && mayLead(shard.feedsOn, shard))) lend(shard, null);
+            }
+            if (feed != null && nowMillis < feed.actsAtMillis) continue;
+            List<ShardState> fed =
+                    group.shards.stream().filter(shard -> bytesOf(shard) > 0).toList();
+            boolean full = group.members.stream().anyMatch(node -> isFull(node, fed));
+            if (feed == null) {
+                if (full) feeds.put(group, new Feed(nowMillis + PATIENCE_MILLIS));
+            } else if (isSpread && shouldGather(group, feed, fed)) {
+                LOG.info("group {} gives its primaries back to its writer", group.id);
+                group.shards.forEach(shard -> lend(shard, null));
+                feeds.put(group, new Feed(nowMillis + REST_MILLIS));
+            } else if (!full && !isSpread) {
+                feeds.remove(group);
+            } else if (full
+                    && isSteady(group)
+                    && searchedShare(group) <= MOST_SEARCHED_TO_SPREAD
+                    && (isSpread || shares.affords(promised + RequestShares.needOfSpreading(group)))
+                    && spread(group, fed)) {
+                if (!isSpread) feed.aloneBytesPerSecond = totalOf(fed);
+                if (!isSpread) promised += RequestShares.needOfSpreading(group);
+                feed.actsAtMillis = nowMillis + SETTLING_MILLIS;
+            }
+        }
+    }
+
+    /** The shares count a writer only once it has primaries. */
+    private static int requestsToCome(Group group) {
+        boolean waiting = group.shards.stream()
+                .anyMatch(shard -> shard.feedsOn != null && !shard.feedsOn.equals(shard.primary));
+        return waiting ? RequestShares.needOfSpreading(group) : 0;
+    }
+
+    private static boolean shouldGather(Group group, Feed feed, List<ShardState> fed) {
+        boolean wasSlight = feed.wasSlight;
+        feed.wasSlight = 2 * totalOf(fed) < feed.aloneBytesPerSecond;
+        return (wasSlight && feed.wasSlight) || searchedShare(group) > MOST_SEARCHED_TO_STAY;
+    }
+
+    private static boolean isSteady(Group group) {
+        return group.isCalm()
+                && group.shards.stream()
+                        .allMatch(shard -> shard.primary != null
+                                && shard.isMeantToLead(shard.primary)
+                                && shard.isIn(PrimaryState.ACTIVE));
+    }
+
+    /** Returns whether it moved any. */
+    private boolean spread(Group group, List<ShardState> fed) {
+        Map<NodeState, Double> loads = new HashMap<>();
+        for (NodeState node : group.members) loads.put(node, (double) bytesOn(node, fed) / node.processors);
+        boolean moved = false;
+        for (NodeState from : group.members) {
+            if (!isFull(from, fed)) continue;
+            for (Move move; (move = bestMove(from, fed, loads)) != null; moved = true) {
+                LOG.info("a feed fills [{}], so [{}] takes the primary of {}", from.name, move.to.name, move.shard.id);
+                loads.merge(from, (double) -bytesOf(move.shard) / from.processors, Double::sum);
+                loads.merge(move.to, (double) bytesOf(move.shard) / move.to.processors, Double::sum);
+                lend(move.shard, move.to);
+            }
+        }
+        return moved;
+    }
+
+    private static @Nullable Move bestMove(NodeState from, List<ShardState> fed, Map<NodeState, Double> loads) {
+        double load = loads.getOrDefault(from, 0.0);
+        return fed.stream()
+                .filter(shard -> from.equals(shard.primary) && (shard.feedsOn == null || shard.feedsOn.equals(from)))
+                .flatMap(shard -> shard.goal().stream()
+                        .filter(to -> mayLead(to, shard) && to.serves(shard) && !isFull(to, fed))
+                        .map(to -> new Move(
+                                shard,
+                                to,
+                                Math.max(
+                                        load - (double) bytesOf(shard) / from.processors,
+                                        loads.getOrDefault(to, 0.0) + (double) bytesOf(shard) / to.processors))))
+                .filter(move -> move.heavier < load
+                        && loads.getOrDefault(move.to, 0.0) + (double) bytesOf(move.shard) / move.to.processors
+                                < MOST_LEFT * load)
+                .min(Comparator.comparingDouble(Move::heavier)
+                        .thenComparingDouble(move -> loads.getOrDefault(move.to, 0.0)))
+                .orElse(null);
+    }
+
+    private void lend(ShardState shard, @Nullable NodeState node) {
+        if (Objects.equals(node, shard.feedsOn)) return;
+        shard.feedsOn = node;
+        state.touch(shard);
+    }
+
+    private static boolean mayLead(NodeState node, ShardState shard) {
+        return shard.pin == Pin.NONE && node.isFit() && Objects.equals(node.group, shard.home) && !shard.shuns(node);
+    }
+
+    private static boolean isFull(NodeState node, List<ShardState> fed) {
+        return bytesOn(node, fed) >= LEAST_BYTES_A_SECOND * node.processors
+                && fed.stream()
+                        .anyMatch(shard ->
+                                node.equals(shard.primary) && costOf(shard).fillsNode());
+    }
+
+    /** Of the processors that can search the group's shards. */
+    private static double searchedShare(Group group) {
+        double cores = group.shards.stream()
+                .mapToDouble(shard -> shard.demand.searchCores)
+                .sum();
+        int processors = Stream.concat(group.members.stream(), group.searchers.stream())
+                .filter(NodeState::isPresent)
+                .mapToInt(node -> node.processors)
+                .sum();
+        return cores / Math.max(1, processors);
+    }
+
+    private static long bytesOn(NodeState node, List<ShardState> fed) {
+        return totalOf(fed.stream().filter(shard -> node.equals(shard.primary)).toList());
+    }
+
+    private static long totalOf(List<ShardState> fed) {
+        return fed.stream().mapToLong(FeedSpread::bytesOf).sum();
+    }
+
+    private static long bytesOf(ShardState shard) {
+        return costOf(shard).fedBytesPerSecond();
+    }
+
+    private static ShardCost costOf(ShardState shard) {
+        return shard.primary == null
+                ? ShardCost.NONE
+                : shard.primary.status.load().costs().getOrDefault(shard.id, ShardCost.NONE);
+    }
+}
