@@ -35,10 +35,8 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
     private static final int LEAST_PACKED_BYTES = 128;
 
     private static final int LEVEL = 3;
-    /** A slot of this size is part of a load, whose log is a fifth of all that it uploads. */
+    /** A slot of this size is part of a load. */
     private static final int LOAD_BYTES = 512 << 10;
-
-    private static final int LEVEL_IN_A_LOAD = 5;
 
     /** Digits repeat only by chance. Higher levels find those repeats, which takes five times as long and makes the slot larger. */
     private static final int LEVEL_FOR_VECTORS = 1;
@@ -138,7 +136,7 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
         for (int i = 0; i < plain.length; i += SAMPLED_ONE_IN) digits += Character.isDigit(plain[i]) ? 1 : 0;
         return (double) digits * SAMPLED_ONE_IN / plain.length > DIGITS_IN_VECTORS
                 ? LEVEL_FOR_VECTORS
-                : LEVEL_IN_A_LOAD;
+                : LEVEL;
     }
 
     public static LogSlot decode(byte[] bytes) {

@@ -1,5 +1,6 @@
 package io.sluice.mapping;
 
+import io.sluice.json.JsonMembers;
 import com.fasterxml.jackson.core.JsonParser;
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.Amendment.Edit;
@@ -49,6 +50,16 @@ public final class SourceEdits {
             Map<String, RawJson> old, Map<String, RawJson> next, Schema schema, boolean compacts) {
         SourceEdits pass = new SourceEdits(schema, compacts);
         return pass.compare(schema.root(), old, next) && !pass.dwarfs(next) ? pass.edits : null;
+    }
+
+    /** False if no edit could change a valid source at that byte. It spares parsing two sources whose texts differ. */
+    public static boolean mayChangeAt(byte[] old, int place, Schema schema) {
+        if (old[0] != '{') return true;
+        for (JsonMembers member = new JsonMembers(old, 0); member.next(); ) {
+            if (place <= member.valueEnd())
+                return !(schema.root().children().get(member.name()) instanceof MappedField field) || field.isNumeric();
+        }
+        return true;
     }
 
     private boolean dwarfs(Map<String, RawJson> source) {

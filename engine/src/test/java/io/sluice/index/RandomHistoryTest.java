@@ -1,5 +1,6 @@
 package io.sluice.index;
 
+import io.sluice.index.writer.DocLocation;
 import io.sluice.index.writer.Load;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,6 +45,9 @@ class RandomHistoryTest {
     private final FakeLink link = new FakeLink();
     private final List<Node> nodes = new ArrayList<>();
     private Map<String, String> written = new HashMap<>();
+    /** Where some ids were found after their last write. Merges leave many of these places stale. */
+    private final Map<String, DocLocation> places = new HashMap<>();
+
     private Map<String, String> published = Map.of();
     private @Nullable CommitPoint commitPoint;
     private CheckpointId latest = CheckpointId.NONE;
@@ -113,6 +117,7 @@ class RandomHistoryTest {
     private ShardWriter promote(Node node) throws IOException {
         if (commitPoint != null) bucket.fetch(node.storage, commitPoint.files());
         written = new HashMap<>(published);
+        places.clear();
         return node.storage.openWriter(++term, commitPoint, Shards.ANALYZER, link);
     }
 
@@ -121,6 +126,7 @@ class RandomHistoryTest {
             String id = "item" + random.nextInt(random.nextInt(4) == 0 ? 20 : IDS);
             if (random.nextInt(8) == 0) {
                 writer.delete(id);
+                places.remove(id);
                 written.remove(id);
             } else if (written.containsKey(id) && random.nextBoolean()) {
                 Shards.amend(writer, id, ++version);
@@ -128,7 +134,7 @@ class RandomHistoryTest {
             } else {
                 String source = "{\"version\": %d, \"text\": \"%s\"}"
                         .formatted(++version, (" w" + Long.toHexString(random.nextLong())).repeat(random.nextInt(8)));
-                Shards.put(writer, id, version, source);
+                Shards.put(writer, id, version, source, places.remove(id));
                 written.put(id, source);
             }
         }
@@ -147,6 +153,10 @@ class RandomHistoryTest {
     private void publish(Node primary, ShardWriter writer) throws IOException {
         commitPoint = bucket.publish(primary.storage, writer);
         published = new HashMap<>(written);
+        for (int i = (int) latest.number() % 8; i < IDS; i += 8) {
+            ShardWriter.Found found = writer.find("item" + i, false, List.of());
+            if (found != null) places.put("item" + i, found.place());
+        }
         latest = new CheckpointId(term, latest.number() + 1);
     }
 

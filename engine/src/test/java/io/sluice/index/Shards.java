@@ -1,5 +1,7 @@
 package io.sluice.index;
 
+import org.jspecify.annotations.Nullable;
+import io.sluice.index.writer.DocLocation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.index.document.Amendment;
@@ -45,13 +47,19 @@ final class Shards {
     private Shards() {}
 
     static void put(ShardWriter writer, String id, long version, String source) throws IOException {
+        put(writer, id, version, source, null);
+    }
+
+    static void put(ShardWriter writer, String id, long version, String source, @Nullable DocLocation replaced)
+            throws IOException {
         List<IndexableField> fields = List.of(
                 new TextField("text", source, Field.Store.NO), new LongField("version", version, Field.Store.NO));
         String routing = version % 5 == 0 ? null : "seller" + version % 7;
         writer.put(
                 Unmapped.document(id, routing, version, version, 1, source.getBytes(StandardCharsets.UTF_8)),
                 fields,
-                false);
+                false,
+                replaced);
     }
 
     /** For a document whose source is JSON with a {@code version}. */

@@ -271,7 +271,7 @@ final class Node {
                 replication,
                 new WarmthReporter(fibers, cluster, slowStart),
                 searches.load(),
-                primaries::delayMillis);
+                primaries);
         fibers.start(() -> status.keepCurrent(replication, load, cluster::statusChanged));
         fibers.start(() -> chores.tendDisk(disk, host, status));
         fibers.start(chores::tendBucket);

@@ -1,5 +1,7 @@
 package io.sluice.index.draft;
 
+import io.sluice.index.document.TokenList;
+import io.sluice.index.document.ListedTokens;
 import java.io.IOException;
 import java.util.HashMap;
 import org.apache.lucene.analysis.Analyzer;
@@ -90,7 +92,7 @@ final class DraftField {
                 && field.getDocValuesType() != DocValuesType.BINARY
                 && field.docValuesSkipIndexType() == DocValuesSkipIndexType.NONE
                 && (field.getPointDimensionCount() == 0
-                        || (field.getPointDimensionCount() == 1 && field.getPointNumBytes() == Long.BYTES));
+                        || field.getPointDimensionCount() * field.getPointNumBytes() == Long.BYTES);
     }
 
     /** The parts that a value of this field has. They count toward {@link #isWhole}. */
@@ -103,8 +105,12 @@ final class DraftField {
         }
         if (type.docValuesType() != DocValuesType.NONE)
             parts |= type.docValuesType() == info.getDocValuesType() ? DOC_VALUES : OTHER;
-        if (type.pointDimensionCount() != 0)
-            parts |= type.pointDimensionCount() == 1 && type.pointNumBytes() == Long.BYTES ? POINTS : OTHER;
+        if (type.pointDimensionCount() != 0) {
+            boolean same = type.pointDimensionCount() == info.getPointDimensionCount()
+                    && type.pointIndexDimensionCount() == info.getPointIndexDimensionCount()
+                    && type.pointNumBytes() == info.getPointNumBytes();
+            parts |= same ? POINTS : OTHER;
+        }
         if (type.vectorDimension() != 0
                 || type.storeTermVectors()
                 || type.docValuesSkipIndexType() != DocValuesSkipIndexType.NONE
@@ -132,7 +138,7 @@ final class DraftField {
     }
 
     /** It throws for whatever Lucene might refuse. */
-    void add(int doc, IndexableField value, int parts, Analyzer analyzer) throws IOException {
+    void add(int doc, IndexableField value, int parts, Analyzer analyzer, TokenBatch batch) throws IOException {
         int term = -1;
         if ((parts & POSTINGS) != 0 && value.invertableType() == InvertableType.BINARY) {
             require(info.getIndexOptions() == IndexOptions.DOCS
@@ -140,7 +146,7 @@ final class DraftField {
             term = terms.numberOf(value.binaryValue());
             postings.add(doc, term);
         } else if ((parts & POSTINGS) != 0) {
-            addText(doc, value, analyzer);
+            addText(doc, value, analyzer, batch);
         }
         if ((parts & DOC_VALUES) != 0) {
             DocValuesType kind = info.getDocValuesType();
@@ -161,7 +167,7 @@ final class DraftField {
         return info.getDocValuesType() == DocValuesType.SORTED || info.getDocValuesType() == DocValuesType.SORTED_SET;
     }
 
-    private void addText(int doc, IndexableField text, Analyzer analyzer) throws IOException {
+    private void addText(int doc, IndexableField text, Analyzer analyzer, TokenBatch batch) throws IOException {
         if (doc != lastTextDoc) {
             lastTextDoc = doc;
             position = -1;
@@ -169,31 +175,64 @@ final class DraftField {
             offset = 0;
             lastStart = 0;
         }
-        try (TokenStream tokens = text.tokenStream(analyzer, null)) {
-            TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
-            PositionIncrementAttribute increment = tokens.addAttribute(PositionIncrementAttribute.class);
-            TermFrequencyAttribute frequency = tokens.addAttribute(TermFrequencyAttribute.class);
-            OffsetAttribute offsets = tokens.addAttribute(OffsetAttribute.class);
-            requireOfField(!tokens.hasAttribute(PayloadAttribute.class));
-            tokens.reset();
-            while (tokens.incrementToken()) {
-                requireOfField(frequency.getTermFrequency() == 1);
-                // Offsets are not kept, but Lucene refuses those that go backward.
-                require(offset + offsets.startOffset() >= lastStart && offset + offsets.endOffset() >= lastStart);
-                lastStart = offset + offsets.startOffset();
-                int step = increment.getPositionIncrement();
+        try (TokenStream tokens = text.tokenStream(analyzer, batch.reusable)) {
+            int gap;
+            if (tokens instanceof ListedTokens listed) {
+                batch.reusable = listed;
+                addAll(doc, listed.list(), batch);
+                gap = listed.gap();
+            } else {
+                gap = addAll(doc, tokens, batch);
+            }
+            position = Math.addExact(position, gap);
+        }
+        if (text.fieldType().tokenized()) {
+            offset += analyzer.getOffsetGap(info.name);
+            position = Math.addExact(position, analyzer.getPositionIncrementGap(info.name));
+        }
+        if (info.hasNorms()) norms.set(doc, SmallFloat.intToByte4(length));
+    }
+
+    private void addAll(int doc, TokenList tokens, TokenBatch batch) {
+        for (int from = 0; from < tokens.size(); from += TokenBatch.SIZE) {
+            int count = Math.min(TokenBatch.SIZE, tokens.size() - from);
+            terms.number(tokens, from, count, batch);
+            for (int i = 0; i < count; i++) {
+                int step = tokens.increment(from + i);
                 position = Math.addExact(position, step);
                 require(position >= 0 && position <= IndexWriter.MAX_POSITION && (step > 0 || length > 0));
                 if (step > 0) length++;
-                postings.add(doc, ((long) position << Integer.SIZE) | terms.numberOf(term.getBytesRef()));
+                postings.add(doc, ((long) position << Integer.SIZE) | batch.numbers[i]);
             }
-            tokens.end();
-            boolean analyzed = text.fieldType().tokenized();
-            offset += offsets.endOffset() + (analyzed ? analyzer.getOffsetGap(info.name) : 0);
-            int gap = analyzed ? analyzer.getPositionIncrementGap(info.name) : 0;
-            position = Math.toIntExact((long) position + increment.getPositionIncrement() + gap);
         }
-        if (info.hasNorms()) norms.set(doc, SmallFloat.intToByte4(length));
+    }
+
+    /** Returns how many positions its end leaves empty. */
+    private int addAll(int doc, TokenStream tokens, TokenBatch batch) throws IOException {
+        TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
+        PositionIncrementAttribute increment = tokens.addAttribute(PositionIncrementAttribute.class);
+        TermFrequencyAttribute frequency = tokens.addAttribute(TermFrequencyAttribute.class);
+        OffsetAttribute offsets = tokens.addAttribute(OffsetAttribute.class);
+        requireOfField(!tokens.hasAttribute(PayloadAttribute.class));
+        TokenList waiting = batch.waiting;
+        waiting.clear();
+        tokens.reset();
+        while (tokens.incrementToken()) {
+            requireOfField(frequency.getTermFrequency() == 1);
+            // Offsets are not kept, but Lucene refuses those that go backward.
+            require(offset + offsets.startOffset() >= lastStart && offset + offsets.endOffset() >= lastStart);
+            lastStart = offset + offsets.startOffset();
+            BytesRef bytes = term.getBytesRef();
+            require(bytes.length <= IndexWriter.MAX_TERM_LENGTH);
+            waiting.add(bytes, increment.getPositionIncrement());
+            if (waiting.size() < TokenBatch.SIZE) continue;
+            addAll(doc, waiting, batch);
+            waiting.clear();
+        }
+        addAll(doc, waiting, batch);
+        tokens.end();
+        offset += offsets.endOffset();
+        return increment.getPositionIncrement();
     }
 
     /** The field's other values will be no different, so they are not tried. */

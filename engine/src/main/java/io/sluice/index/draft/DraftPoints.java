@@ -1,16 +1,19 @@
 package io.sluice.index.draft;
 
+import org.apache.lucene.index.FieldInfo;
 import java.io.IOException;
 import org.apache.lucene.codecs.MutablePointTree;
 import org.apache.lucene.index.PointValues;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
 
-/** One field's points, which Lucene's writer sorts in place. */
+/** One field's points, which Lucene's writer sorts in place. A point's dimensions together are eight bytes. */
 final class DraftPoints extends PointValues {
+    private final FieldInfo info;
     private final ValueRuns runs;
 
-    DraftPoints(ValueRuns runs) {
+    DraftPoints(FieldInfo info, ValueRuns runs) {
+        this.info = info;
         this.runs = runs;
     }
 
@@ -21,17 +24,17 @@ final class DraftPoints extends PointValues {
 
     @Override
     public int getNumDimensions() {
-        return 1;
+        return info.getPointDimensionCount();
     }
 
     @Override
     public int getNumIndexDimensions() {
-        return 1;
+        return info.getPointIndexDimensionCount();
     }
 
     @Override
     public int getBytesPerDimension() {
-        return Long.BYTES;
+        return info.getPointNumBytes();
     }
 
     @Override

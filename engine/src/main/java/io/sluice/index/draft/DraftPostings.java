@@ -1,5 +1,6 @@
 package io.sluice.index.draft;
 
+import io.sluice.index.document.TokenList;
 import java.io.IOException;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FilterLeafReader;
@@ -13,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** One field's postings, for a codec to read from start to end. They are turned from documents to terms by counting. */
 final class DraftPostings extends Terms {
     private final FieldInfo info;
-    private final DraftTerms terms;
-    private final int[] inOrder;
+
+    /** By rank. */
+    private final TokenList terms;
 
     /** By a term's rank, with the end of the last. */
     private final int[] starts;
@@ -24,8 +26,7 @@ final class DraftPostings extends Terms {
 
     DraftPostings(FieldInfo info, DraftTerms terms, int[] inOrder, ValueRuns byDoc) {
         this.info = info;
-        this.terms = terms;
-        this.inOrder = inOrder;
+        this.terms = terms.gathered(inOrder);
         this.starts = new int[inOrder.length + 1];
         this.occurrences = new long[byDoc.size()];
         int[] next = new int[inOrder.length];
@@ -51,8 +52,8 @@ final class DraftPostings extends Terms {
 
             @Override
             public @Nullable BytesRef next() {
-                while (++rank < inOrder.length) {
-                    if (starts[rank + 1] > starts[rank]) return terms.read(inOrder[rank], term);
+                while (++rank < terms.size()) {
+                    if (starts[rank + 1] > starts[rank]) return terms.term(rank, term);
                 }
                 return null;
             }

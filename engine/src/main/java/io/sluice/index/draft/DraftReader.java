@@ -171,7 +171,7 @@ final class DraftReader extends CodecReader {
     private final class Points extends PointsReader implements Presorted {
         @Override
         public PointValues getValues(String field) {
-            return new DraftPoints(Objects.requireNonNull(points.get(field)));
+            return new DraftPoints(infos.fieldInfo(field), Objects.requireNonNull(points.get(field)));
         }
 
         @Override

@@ -40,6 +40,7 @@ public final class SegmentDraft {
     private final Analyzer analyzer;
     private final Map<String, DraftField> fields = new HashMap<>();
     private final DraftStoredFields stored = new DraftStoredFields();
+    private final TokenBatch batch = new TokenBatch();
     private int docs;
 
     // For each block. An object for each would be copied by the collector.
@@ -136,7 +137,7 @@ public final class SegmentDraft {
                 stored.add(doc, field.info, value.storedValue().getBinaryValue());
             long before = field.heapBytes();
             try {
-                field.add(doc, value, parts[next++], analyzer);
+                field.add(doc, value, parts[next++], analyzer, batch);
             } finally {
                 heapBytes += field.heapBytes() - before;
             }

@@ -1,5 +1,6 @@
 package io.sluice.index.writer;
 
+import java.util.HashMap;
 import io.sluice.index.document.MetadataFields;
 import io.sluice.index.draft.SegmentDraft;
 import java.io.IOException;
@@ -28,9 +29,15 @@ import org.jspecify.annotations.Nullable;
  * That sets them aside in an instant, so a load goes on while they are written. Several threads may write at once, for different ids.
  */
 final class Drafts {
-    /** Where an id's latest write is: in a block of a draft, or with no draft in Lucene. */
-    private record Latest(@Nullable SegmentDraft draft, int block) {
-        static final Latest IN_LUCENE = new Latest(null, 0);
+    private static final long MERGED_AWAY = -1;
+
+    /**
+     * Where an id's latest write is: in a block of a draft, or with no draft in Lucene.
+     *
+     * @param replaced Lucene's only document with that id, if its place is known
+     */
+    private record Latest(@Nullable SegmentDraft draft, int block, @Nullable DocLocation replaced) {
+        static final Latest IN_LUCENE = new Latest(null, 0, null);
     }
 
     /** What has come since the last flush began. */
@@ -67,7 +74,7 @@ final class Drafts {
     }
 
     /** Returns false, with nothing changed, if the document must go to Lucene. */
-    boolean add(String id, List<List<IndexableField>> block, boolean knownNew) {
+    boolean add(String id, List<List<IndexableField>> block, boolean knownNew, @Nullable DocLocation replaced) {
         if (!lucene.isLoading() || block.size() > SegmentDraft.MOST_DOCS) return false;
         long stamp = adding.readLock();
         try {
@@ -86,7 +93,7 @@ final class Drafts {
             if (number == SegmentDraft.NOT_TAKEN) return false;
 
             if (!knownNew || generation.rewritten.containsKey(id))
-                generation.rewritten.put(id, new Latest(draft, number));
+                generation.rewritten.put(id, new Latest(draft, number, replaced));
             if (!generation.hasDocuments) generation.hasDocuments = true;
             return true;
         } finally {
@@ -108,9 +115,10 @@ final class Drafts {
     /**
      * Makes segments of the drafts, and then runs Lucene's own flush. One thread at a time calls it.
      *
+     * @param segments those of the last flush
      * @param onCut runs if there are drafts, when later writes can no longer get into either
      */
-    void flush(ShardWriter.Crew crew, Runnable onCut, IORunnable flushLucene) throws IOException {
+    void flush(List<SegmentReader> segments, ShardWriter.Crew crew, Runnable onCut, IORunnable flushLucene) throws IOException {
         if (!current.hasDocuments) {
             dropUnused();
             flushLucene.run();
@@ -120,8 +128,8 @@ final class Drafts {
         try {
             Generation taken = takeGeneration();
             onCut.run();
+            deleteReplaced(taken, segments);
             write(taken, crew);
-
             flushLucene.run();
         } finally {
             toLucene.unlockWrite(stamp);
@@ -152,19 +160,35 @@ final class Drafts {
         }
     }
 
-    private void write(Generation generation, ShardWriter.Crew crew) throws IOException {
+    /** Lucene would seek each id in every segment, and a load has hundreds. So it gets only those whose place is unknown or gone. */
+    private void deleteReplaced(Generation generation, List<SegmentReader> segments) throws IOException {
+        Map<String, SegmentReader> flat = new HashMap<>();
+        for (SegmentReader segment : segments) {
+            if (segment.getFieldInfos().fieldInfo(MetadataFields.NESTED_PATH) == null)
+                flat.put(segment.getSegmentName(), segment);
+        }
         List<Term> replaced = new ArrayList<>();
-        generation.rewritten.forEach((id, latest) -> {
-            if (latest.draft != null) replaced.add(new Term(MetadataFields.ID, id));
-        });
+        for (Map.Entry<String, Latest> write : generation.rewritten.entrySet()) {
+            if (write.getValue().draft != null && !tryDelete(write.getValue().replaced, flat))
+                replaced.add(new Term(MetadataFields.ID, write.getKey()));
+        }
         // These spare the new documents, since addIndexes applies all deletes before it adds a segment.
         if (!replaced.isEmpty()) lucene.writer.deleteDocuments(replaced.toArray(Term[]::new));
+    }
+
+    private boolean tryDelete(@Nullable DocLocation place, Map<String, SegmentReader> segments) throws IOException {
+        if (place == null) return false;
+        SegmentReader segment = segments.get(place.segment());
+        return segment != null && lucene.writer.tryDeleteDocument(segment, place.doc()) != MERGED_AWAY;
+    }
+
+    private void write(Generation generation, ShardWriter.Crew crew) throws IOException {
         generation.idle.clear();
         crew.runSideBySide(generation.all.size(), () -> {
             SegmentDraft draft = generation.all.remove();
             CodecReader finished = draft.finish((id, block) -> {
                 Latest latest = generation.rewritten.isEmpty() ? null : generation.rewritten.get(id);
-                return latest == null || latest.equals(new Latest(draft, block));
+                return latest == null || (draft.equals(latest.draft) && block == latest.block);
             });
             if (finished.maxDoc() > 0) lucene.writer.addIndexes(finished);
             forget(draft);

@@ -153,6 +153,7 @@ final class GuardedWriter implements Closeable {
     void setLoad(Load now) throws IOException {
         boolean ends = isLoading() && now == Load.NONE;
         load = now;
+        tiers.setLoading(isLoading());
         if (ends) change(writer::maybeMerge);
     }
 

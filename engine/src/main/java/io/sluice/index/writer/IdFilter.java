@@ -9,7 +9,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 
 /**
- * A Bloom filter of a segment's ids, with all of an id's bits in one word. A load has hundreds of segments, and
+ * A Bloom filter of some segments' ids, with all of an id's bits in one word. A load has hundreds of segments, and
  * each new id would be sought in them all.
  */
 final class IdFilter {
@@ -25,21 +25,30 @@ final class IdFilter {
     }
 
     static IdFilter of(LeafReader segment) throws IOException {
-        IdFilter filter = new IdFilter(new long[wordsFor(segment)]);
-        TermsEnum ids = Terms.getTerms(segment, MetadataFields.ID).iterator();
-        for (BytesRef id = ids.next(); id != null; id = ids.next()) {
-            long hash = hash(id);
-            filter.words[filter.wordOf(hash)] |= bitsOf(hash);
-        }
+        IdFilter filter = forIds(segment.maxDoc());
+        filter.add(segment);
         return filter;
     }
 
-    private static int wordsFor(LeafReader segment) {
-        return 1 + segment.maxDoc() / IDS_A_WORD;
+    static IdFilter forIds(int ids) {
+        return new IdFilter(new long[wordsFor(ids)]);
     }
 
-    static long bytesFor(LeafReader segment) {
-        return (long) Long.BYTES * wordsFor(segment);
+    /** It only sets bits, so lookups of earlier ids may go on meanwhile. */
+    void add(LeafReader segment) throws IOException {
+        TermsEnum ids = Terms.getTerms(segment, MetadataFields.ID).iterator();
+        for (BytesRef id = ids.next(); id != null; id = ids.next()) {
+            long hash = hash(id);
+            words[wordOf(hash)] |= bitsOf(hash);
+        }
+    }
+
+    private static int wordsFor(int ids) {
+        return 1 + ids / IDS_A_WORD;
+    }
+
+    static long bytesFor(int ids) {
+        return (long) Long.BYTES * wordsFor(ids);
     }
 
     long bytes() {

@@ -11,14 +11,21 @@ import org.apache.lucene.index.SegmentReader;
 /** The {@link IdFilter}s of one writer's open segments, as far as the node has room for them. Thread-safe. */
 final class IdFilters {
     /** A flush waits for the filters of new segments, so a larger one has a filter only if its merge made it. */
-    private static final int MOST_DOCS_AT_A_FLUSH = 16_384;
+    static final int MOST_DOCS_AT_A_FLUSH = 16_384;
 
     private final Account room;
     private final Map<IndexReader.CacheKey, IdFilter> filters = new HashMap<>();
+    private final SharedIdFilters shared;
     private boolean closed;
 
     IdFilters(Account room) {
         this.room = room;
+        this.shared = new SharedIdFilters(room);
+    }
+
+    /** See {@link SharedIdFilters#of}. */
+    Map<String, IdFilter> sharedBy(List<SegmentReader> segments) throws IOException {
+        return shared.of(segments);
     }
 
     IdFilter of(SegmentReader segment) throws IOException {
@@ -34,7 +41,7 @@ final class IdFilters {
     }
 
     private IdFilter make(SegmentReader segment, long mostBytesInAll) throws IOException {
-        long bytes = IdFilter.bytesFor(segment);
+        long bytes = IdFilter.bytesFor(segment.maxDoc());
         if (room.usedBytes() + bytes > mostBytesInAll || !room.tryTake(bytes)) return IdFilter.NONE;
         boolean kept = false;
         try {
@@ -62,6 +69,7 @@ final class IdFilters {
     /** The node's copy may keep the segments open. */
     synchronized void close() {
         closed = true;
+        shared.close();
         List.copyOf(filters.keySet()).forEach(this::drop);
     }
 }

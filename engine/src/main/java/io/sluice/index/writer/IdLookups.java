@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads documents by id from a writer's latest flush, for any number of threads. Each uses an {@link IdLookup} that is free. */
 final class IdLookups {
-    record Flush(List<SegmentReader> segments, Map<String, IdFilter> filters, Map<String, Amendments> amendments) {}
+    record Flush(List<SegmentReader> segments, Map<String, IdFilter> filters, Map<String, IdFilter> sharedFilters, Map<String, Amendments> amendments) {}
 
     private record Idle(IdLookup lookup, Flush flush) {}
 
@@ -33,7 +33,7 @@ final class IdLookups {
     void show(List<SegmentReader> segments, Map<String, Amendments> amendments) throws IOException {
         Map<String, IdFilter> next = new HashMap<>();
         for (SegmentReader segment : segments) next.put(segment.getSegmentName(), filters.of(segment));
-        replace(new Flush(segments, next, amendments));
+        replace(new Flush(segments, next, filters.sharedBy(segments), amendments));
     }
 
     void close() {

@@ -18,9 +18,12 @@ import org.jspecify.annotations.Nullable;
 /** Finds the live document with an id among some of a writer's segments. It serves one thread at a time. */
 final class IdSeeker {
     /** Newest first, since the items that change most are in the newest segments. */
-    private final List<Leaf> leaves = new ArrayList<>();
+    private final List<Run> runs = new ArrayList<>();
 
     private final Map<String, Cursor> cursors = new HashMap<>();
+
+    /** Neighbouring segments, and a filter that has all their ids. */
+    private record Run(IdFilter filter, List<Leaf> leaves) {}
 
     private record Leaf(SegmentReader segment, IdFilter filter, Cursor cursor) {}
 
@@ -31,22 +34,32 @@ final class IdSeeker {
     }
 
     IdSeeker(List<SegmentReader> segments) {
-        this(segments, Map.of(), null);
+        this(segments, Map.of(), Map.of(), null);
     }
 
     /** It takes over the cursors of {@code previous}, so the two must not be used at once. */
-    IdSeeker(List<SegmentReader> segments, Map<String, IdFilter> filters, @Nullable IdSeeker previous) {
+    IdSeeker(List<SegmentReader> segments, Map<String, IdFilter> filters, Map<String, IdFilter> sharedFilters, @Nullable IdSeeker previous) {
         for (SegmentReader segment : segments.reversed()) {
             Cursor cursor = previous == null ? null : previous.cursors.get(segment.getSegmentName());
             if (cursor == null) cursor = new Cursor();
             cursors.put(segment.getSegmentName(), cursor);
-            leaves.add(new Leaf(segment, filters.getOrDefault(segment.getSegmentName(), IdFilter.NONE), cursor));
+            IdFilter shared = sharedFilters.getOrDefault(segment.getSegmentName(), IdFilter.NONE);
+            if (runs.isEmpty() || !runs.getLast().filter().equals(shared)) runs.add(new Run(shared, new ArrayList<>()));
+            runs.getLast().leaves().add(new Leaf(segment, filters.getOrDefault(segment.getSegmentName(), IdFilter.NONE), cursor));
         }
     }
 
     @Nullable
     DocLocation find(BytesRef id) throws IOException {
         long hash = IdFilter.hash(id);
+        for (Run run : runs) {
+            DocLocation place = run.filter().mayHave(hash) ? find(id, hash, run.leaves()) : null;
+            if (place != null) return place;
+        }
+        return null;
+    }
+
+    private static @Nullable DocLocation find(BytesRef id, long hash, List<Leaf> leaves) throws IOException {
         for (Leaf leaf : leaves) {
             if (!leaf.filter().mayHave(hash)) continue;
             Cursor cursor = leaf.cursor();

@@ -43,6 +43,9 @@ final class LoadMergePolicy extends FilterMergePolicy {
 
     private static final double MOST_DELETED = 0.1;
 
+    /** The load will probably replace the rest too. */
+    private static final double MOST_DELETED_IN_A_LOAD = 0.6;
+
     /** So the log, the flush and both merges together stay within the 3 KB that an update may upload. */
     private static final int MOST_BYTES_OF_A_SHORT_DOC = 768;
 
@@ -68,6 +71,7 @@ final class LoadMergePolicy extends FilterMergePolicy {
         Set<SegmentCommitInfo> leftAlone = new HashSet<>();
         Load now = load.get();
         long smallMergedBytes = now == Load.THIN ? 0 : smallestPile / 2;
+        double mostDeleted = now == Load.NONE ? MOST_DELETED : MOST_DELETED_IN_A_LOAD;
         long settledBytes = 0;
         long leastLeftAlone = Math.clamp(bytesOf(segments) / 8, smallestPile / 2, largestPile / 6);
         for (SegmentCommitInfo segment : segments) {
@@ -77,7 +81,7 @@ final class LoadMergePolicy extends FilterMergePolicy {
                 continue;
             }
             settledBytes += segment.sizeInBytes();
-            if (free && isOfOnePass(segment, leastLeftAlone, context)) leftAlone.add(segment);
+            if (free && isOfOnePass(segment, leastLeftAlone, mostDeleted, context)) leftAlone.add(segment);
             if (free && isJoinable(segment)) joinable.add(segment);
         }
         if (leftAlone.size() > MOST_LEFT_ALONE) leftAlone.clear();
@@ -120,10 +124,10 @@ final class LoadMergePolicy extends FilterMergePolicy {
         return bytes;
     }
 
-    private boolean isOfOnePass(SegmentCommitInfo segment, long leastBytes, MergeContext context) throws IOException {
+    private boolean isOfOnePass(SegmentCommitInfo segment, long leastBytes, double mostDeleted, MergeContext context) throws IOException {
         return segment.sizeInBytes() > leastBytes
                 && segment.sizeInBytes() <= largestPile
-                && context.numDeletesToMerge(segment) < MOST_DELETED * segment.info.maxDoc();
+                && context.numDeletesToMerge(segment) < mostDeleted * segment.info.maxDoc();
     }
 
     private boolean isJoinable(SegmentCommitInfo segment) throws IOException {

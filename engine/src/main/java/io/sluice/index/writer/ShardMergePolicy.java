@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardMergePolicy extends FilterMergePolicy {
     private static final int FLOOR_MB = 16;
+    private static final double USUAL_DELETED_PERCENT = 20;
+    private static final double DELETED_PERCENT_IN_A_LOAD = 35;
 
     private final long maxSegmentBytes;
     private final LongSupplier shardDocs;
@@ -35,11 +37,17 @@ final class ShardMergePolicy extends FilterMergePolicy {
         this.maxSegmentBytes = maxSegmentBytes;
         this.shardDocs = shardDocs;
         setNoCFSRatio(1.0);
+        setLoading(false);
     }
 
     /** Sets the percentage of deleted documents up to which a merge that is forced for its deletes leaves a segment alone. */
     void allowDeletes(double percent) {
         ((TieredMergePolicy) in).setForceMergeDeletesPctAllowed(percent);
+    }
+
+    /** At the usual fifth, a feed that replaces every document would have each old one rewritten four times before its turn came. */
+    void setLoading(boolean loading) {
+        ((TieredMergePolicy) in).setDeletesPctAllowed(loading ? DELETED_PERCENT_IN_A_LOAD : USUAL_DELETED_PERCENT);
     }
 
     @Override

@@ -131,10 +131,20 @@ public final class ShardWriter implements Closeable {
      */
     public void put(StoredDocument document, List<? extends IndexableField> fields, boolean knownNew)
             throws IOException {
+        put(document, fields, knownNew, null);
+    }
+
+    /** @param replaced where {@link #find} found the id, which saves a search, or null if it may have been put again since */
+    public void put(
+            StoredDocument document,
+            List<? extends IndexableField> fields,
+            boolean knownNew,
+            @Nullable DocLocation replaced)
+            throws IOException {
         lucene.ensureOpen();
         List<List<IndexableField>> block = MetadataFields.blockOf(document, fields);
         lucene.merges.order.addKeyTo(block.getLast());
-        if (docsInShard() + block.size() <= DocumentLimit.forWrites()) add(document.id(), block, knownNew);
+        if (docsInShard() + block.size() <= DocumentLimit.forWrites()) add(document.id(), block, knownNew, replaced);
         else addNearLimit(document.id(), block, knownNew);
         unflushed.add(fields);
     }
@@ -150,7 +160,7 @@ public final class ShardWriter implements Closeable {
             lucene.reclaimAll();
         }
         if (hasRoomFor(block)) {
-            add(id, block, knownNew);
+            add(id, block, knownNew, null);
             return;
         }
         String limit =
@@ -165,8 +175,8 @@ public final class ShardWriter implements Closeable {
         return docsInShard() + block.size() <= DocumentLimit.ofLucene();
     }
 
-    private void add(String id, List<List<IndexableField>> block, boolean knownNew) throws IOException {
-        if (!drafts.add(id, block, knownNew)) {
+    private void add(String id, List<List<IndexableField>> block, boolean knownNew, @Nullable DocLocation place) throws IOException {
+        if (!drafts.add(id, block, knownNew, place)) {
             Term replaced = knownNew ? null : new Term(MetadataFields.ID, id);
             drafts.changeInLucene(id, () -> {
                 if (block.size() == 1) writer.updateDocument(replaced, block.getFirst());
@@ -226,7 +236,7 @@ public final class ShardWriter implements Closeable {
         lucene.ensureOpen();
         lucene.runOrFail(() -> {
             List<Amender.Waiting> amended = amender.takeWaiting();
-            drafts.flush(crew, onCut, () -> flushLucene(amended, onCut));
+            drafts.flush(segmentsOf(reader), crew, onCut, () -> flushLucene(amended, onCut));
             drafts.learnFrom(segmentsOf(reader));
             lucene.merges.order.onShardSize(reader.maxDoc());
         });
@@ -330,7 +340,7 @@ public final class ShardWriter implements Closeable {
     /** Lucene flushes its own buffer before a forced merge, but knows nothing of these. */
     private synchronized void handOverDrafts() throws IOException {
         lucene.ensureOpen();
-        lucene.runOrFail(() -> drafts.flush(crew, () -> {}, () -> {}));
+        lucene.runOrFail(() -> drafts.flush(segmentsOf(reader), crew, () -> {}, () -> {}));
     }
 
     public MarkerFiles markerFiles() {

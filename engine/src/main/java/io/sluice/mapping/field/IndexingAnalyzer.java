@@ -1,5 +1,7 @@
 package io.sluice.mapping.field;
 
+import org.apache.lucene.analysis.standard.StandardAnalyzer;
+import io.sluice.index.document.ListedTokens;
 import io.sluice.mapping.analysis.Analyzers;
 import java.io.IOException;
 import java.util.function.Function;
@@ -23,11 +25,15 @@ final class IndexingAnalyzer extends AnalyzerWrapper {
 
     private final Analyzer analyzer;
     private final int positionGap;
+    private final boolean isStandard;
 
     IndexingAnalyzer(Analyzer analyzer, int positionGap) {
         super(GLOBAL_REUSE_STRATEGY);
         this.analyzer = Analyzers.unmetered(analyzer);
         this.positionGap = positionGap;
+        this.isStandard = analyzer instanceof StandardAnalyzer standard
+                && standard.getStopwordSet().isEmpty()
+                && standard.getMaxTokenLength() == StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH;
     }
 
     @Override
@@ -43,6 +49,8 @@ final class IndexingAnalyzer extends AnalyzerWrapper {
         return new Field(name, text, type) {
             @Override
             public TokenStream tokenStream(Analyzer ofWriter, TokenStream reuse) {
+                TokenStream listed = isStandard ? ListedTokens.ofStandard(text, positionGap, reuse) : null;
+                if (listed != null) return listed;
                 return tokensOf(IndexingAnalyzer.this, text.length(), used -> used.tokenStream(name, text));
             }
         };

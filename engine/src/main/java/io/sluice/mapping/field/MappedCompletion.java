@@ -1,5 +1,7 @@
 package io.sluice.mapping.field;
 
+import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import com.fasterxml.jackson.core.JsonToken;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
@@ -252,9 +254,47 @@ public final class MappedCompletion extends MappedOpaque {
         return forms;
     }
 
+    /** Null unless the tokens simply follow each other. Joining those takes a tenth as long as building their automaton. */
+    private @Nullable BytesRef onlyForm(Analyzer used, String text, AnalysisMeter meter) {
+        try (TokenStream tokens = used.tokenStream(name(), meter.timed(new StringReader(text)))) {
+            TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
+            PositionIncrementAttribute increment = tokens.addAttribute(PositionIncrementAttribute.class);
+            PositionLengthAttribute span = tokens.addAttribute(PositionLengthAttribute.class);
+            BytesRefBuilder form = new BytesRefBuilder();
+            tokens.reset();
+            while (tokens.incrementToken()) {
+                BytesRef word = term.getBytesRef();
+                if (increment.getPositionIncrement() != 1
+                        || span.getPositionLength() != 1
+                        || form.length() + word.length > MAX_INPUT_LENGTH
+                        || !isPlain(word)) return null;
+                if (keepsSeparators && form.length() > 0) form.append((byte) ConcatenateGraphFilter.SEP_LABEL);
+                form.append(word);
+            }
+            tokens.end();
+            return form.length() > 0 && increment.getPositionIncrement() == 0 ? form.get() : null;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** An automaton gives control characters a meaning. */
+    private static boolean isPlain(BytesRef word) {
+        for (int i = 0; i < word.length; i++) {
+            if (Byte.toUnsignedInt(word.bytes[word.offset + i]) < ' ') return false;
+        }
+        return word.length > 0;
+    }
+
     /** The visitor says whether to go on. It must copy a form to keep it. */
     private void visitForms(Analyzer used, String text, int most, AnalysisMeter meter, Predicate<BytesRef> visitor) {
         meter.addText(used, text.length());
+        BytesRef only = onlyForm(used, text, meter);
+        if (only != null) {
+            meter.addBytes(AnalysisMeter.bytesOfKeptToken(only.length));
+            visitor.test(only);
+            return;
+        }
         try (TokenStream paths = new ConcatenateGraphFilter(
                 used.tokenStream(name(), meter.timed(new StringReader(text))), keepsSeparators, keepsGaps, most)) {
             TermToBytesRefAttribute path = paths.getAttribute(TermToBytesRefAttribute.class);

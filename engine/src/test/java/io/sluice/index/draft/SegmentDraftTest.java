@@ -1,5 +1,10 @@
 package io.sluice.index.draft;
 
+import io.sluice.index.document.ListedTokens;
+import org.apache.lucene.analysis.TokenStream;
+import java.util.Objects;
+import org.apache.lucene.document.InetAddressPoint;
+import java.net.InetAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -160,6 +165,7 @@ final class SegmentDraftTest {
                 List.of(text("text", "no norms", IndexOptions.DOCS_AND_FREQS_AND_POSITIONS, false)),
                 List.of(new NumericDocValuesField("single", 1), new NumericDocValuesField("single", 2)),
                 List.of(new IntPoint("point", 1)),
+                List.of(new IntPoint("point", 1, 2)),
                 List.of(new NumericDocValuesField(MetadataFields.PARENT, 1)));
         SegmentDraft draft = draftAfter(List.of(usual));
         for (List<IndexableField> document : refused) {
@@ -175,7 +181,7 @@ final class SegmentDraftTest {
     @Test
     void newAndUnusualFieldsAreLeftToLucene() throws IOException {
         List<IndexableField> unusual = List.of(
-                new LatLonPoint("place", 1, 2),
+                new InetAddressPoint("address", InetAddress.getLoopbackAddress()),
                 new FeatureField("feature", "rank", 7),
                 new BinaryDocValuesField("bytes", new BytesRef("b")),
                 text("distinct", "a word", IndexOptions.DOCS, true));
@@ -230,7 +236,9 @@ final class SegmentDraftTest {
             String words = Stream.generate(() -> WORDS.get(random.nextInt(WORDS.size())))
                     .limit(random.nextInt(random.nextInt(10) == 0 ? 80 : 5))
                     .collect(Collectors.joining(" "));
-            switch (random.nextInt(10)) {
+            switch (random.nextInt(12)) {
+                case 9 -> fields.add(listed("text", words.replaceAll("\\P{ASCII}", "")));
+                case 8 -> fields.add(new LatLonPoint("place", random.nextInt(-3, 3), random.nextDouble(-180, 180)));
                 case 0 -> fields.add(new KeywordField("keyword", term(random, 24), NO));
                 case 1 -> fields.add(new StringField("term", term(random, 9), NO));
                 case 2 -> fields.add(new SortedSetDocValuesField("set", term(random, 3)));
@@ -254,6 +262,15 @@ final class SegmentDraftTest {
         byte[] bytes = new byte[longest + 2];
         for (int i = 0; i < bytes.length; i++) bytes[i] = random.nextInt(6) > 0 ? 0 : (byte) (85 * random.nextInt(4));
         return new BytesRef(bytes, random.nextInt(3), random.nextInt(longest + 1));
+    }
+
+    private static Field listed(String name, String ascii) {
+        return new Field(name, ascii, TextField.TYPE_NOT_STORED) {
+            @Override
+            public TokenStream tokenStream(Analyzer analyzer, TokenStream reuse) {
+                return Objects.requireNonNull(ListedTokens.ofStandard(ascii, 7, reuse));
+            }
+        };
     }
 
     private static Field text(String name, String words, IndexOptions options, boolean norms) {
@@ -346,6 +363,8 @@ final class SegmentDraftTest {
                 return PointValues.Relation.CELL_CROSSES_QUERY;
             }
         });
+        // Only in one dimension does a tree fix their order.
+        if (field.getPointDimensionCount() > 1) Collections.sort(lines);
         return lines;
     }
 }

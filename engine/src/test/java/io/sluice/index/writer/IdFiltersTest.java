@@ -1,5 +1,8 @@
 package io.sluice.index.writer;
 
+import org.apache.lucene.index.NoMergePolicy;
+import java.util.Set;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.index.document.MetadataFields;
@@ -71,6 +74,38 @@ final class IdFiltersTest {
         assertThat(passed(IDS)).isEqualTo(IDS);
         assertThat(room.usedBytes()).isEqualTo(50_000);
         assertThat(room.refusals()).isZero();
+    }
+
+    @Test
+    void aLoadsFlushesShareFiltersForAsLongAsTheyLast() throws IOException {
+        Account ample = new MemoryLedger(1 << 30).account("more ids", 10_000_000);
+        IdFilters own = new IdFilters(ample);
+        int each = 5_000;
+        int flushes = SharedIdFilters.IDS_IN_EACH / each + 10;
+        try (IndexWriter writer = new IndexWriter(
+                new ByteBuffersDirectory(),
+                new IndexWriterConfig().setMaxBufferedDocs(each).setMergePolicy(NoMergePolicy.INSTANCE))) {
+            for (int i = 0; i < flushes * each; i++)
+                writer.addDocument(List.of(new StringField(MetadataFields.ID, "item" + i, Field.Store.NO)));
+            try (DirectoryReader load = DirectoryReader.open(writer)) {
+                List<SegmentReader> segments =
+                        load.leaves().stream().map(leaf -> (SegmentReader) leaf.reader()).toList();
+                assertThat(own.sharedBy(segments.subList(0, 10))).isEmpty();
+                Map<String, IdFilter> shared = own.sharedBy(segments);
+                assertThat(Set.copyOf(shared.values())).hasSize(2);
+                IdSeeker seeker = new IdSeeker(segments, Map.of(), shared, null);
+                for (int i = 0; i < flushes * each; i += 97)
+                    assertThat(seeker.find(new BytesRef("item" + i)))
+                            .isEqualTo(new DocLocation(segments.get(i / each).getSegmentName(), i % each));
+                assertThat(seeker.find(new BytesRef("absent"))).isNull();
+
+                long both = ample.usedBytes();
+                assertThat(own.sharedBy(segments.subList(flushes - 1, flushes))).hasSize(1);
+                assertThat(ample.usedBytes()).isPositive().isEqualTo(both / 2);
+                own.close();
+                assertThat(ample.usedBytes()).isZero();
+            }
+        }
     }
 
     private long passed(int first) throws IOException {

@@ -115,7 +115,9 @@ record Decider(
     /** Many feeds send a whole listing again for a new price. */
     private @Nullable List<Edit> editsOfResent(byte[] old, byte[] source) {
         if (!mayAmend || Math.abs(old.length - source.length) > MAX_GROWTH_BYTES) return null;
-        if (Arrays.equals(old, source)) return List.of();
+        int firstChange = Arrays.mismatch(old, source);
+        if (firstChange < 0) return List.of();
+        if (!SourceEdits.mayChangeAt(old, firstChange, schema)) return null;
         try {
             List<Edit> edits = SourceEdits.between(
                     RawJson.ofValid(old).members(), RawJson.of(source).members(), schema, false);
@@ -203,7 +205,8 @@ record Decider(
                 null,
                 List.of(),
                 IndexedBy.UNKNOWN,
-                false);
+                false,
+                null);
     }
 
     /**
@@ -238,7 +241,7 @@ record Decider(
                     yield new Decision.Amend(held.place(), held.seqNo(), version, source, edits);
                 Result result = exists(current) ? Result.UPDATED : Result.CREATED;
                 boolean reroutes = current != null && !current.deleted() && !Objects.equals(current.routing(), routing);
-                yield new Decision.Write(result, version, routing, source, fields, today, reroutes);
+                yield new Decision.Write(result, version, routing, source, fields, today, reroutes, held == null ? null : held.place());
             }
             case ParsedDocument.NeedsMapping needed ->
                 new Decision.NeedsMapping(operation.id(), version, routing, source, needed.addition());

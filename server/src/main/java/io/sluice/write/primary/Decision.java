@@ -30,6 +30,7 @@ sealed interface Decision {
     /** A write that lacks only its sequence number. A delete has no source and no fields.
      *
      * @param reroutes whether it replaces a document that had another routing key
+     * @param replaced where the document that it replaces was found, if in a segment
      */
     record Write(
             Result result,
@@ -38,7 +39,8 @@ sealed interface Decision {
             byte @Nullable [] source,
             List<IndexableField> fields,
             IndexedBy indexedBy,
-            boolean reroutes)
+            boolean reroutes,
+            @Nullable DocLocation replaced)
             implements Decision {
         /** Whether no document has its id. */
         boolean findsNothing() {

@@ -62,9 +62,8 @@ final class IndexedAhead {
     }
 
     private void index(Guess guess) throws IOException {
-        Decision.Write write = guess.write();
         try {
-            documents.index(guess.document(), write.fields(), write.indexedBy(), write.findsNothing());
+            documents.index(guess.document(), guess.write());
             indexed[guess.position()] = guess.document();
         } catch (AlreadyClosedException e) {
             throw new IOException(e);
@@ -77,12 +76,12 @@ final class IndexedAhead {
     void store(int position, Document document, Decision.Write write) throws IOException {
         Document ahead = indexed[position];
         if (ahead == null) {
-            documents.store(document, write.fields(), write.indexedBy(), write.findsNothing());
+            documents.store(document, write);
             return;
         }
         try {
             if (!ahead.revision().equals(document.revision()))
-                documents.index(document, write.fields(), write.indexedBy(), false);
+                documents.index(document, write.fields(), write.indexedBy());
         } catch (RuntimeException e) {
             // This must not pass for a refusal, since the index has the document.
             throw new IOException("Lucene refuses a document that it took before", e);

@@ -195,7 +195,7 @@ final class Replay {
                     + document.revision().seqNo() + " does not fit the mapping that its log record names");
         }
         step.indexedBy = Decider.indexedBy(schema, document.sourceBytes(), fields.fields());
-        documents.index(document, fields.fields(), step.indexedBy, false);
+        documents.index(document, fields.fields(), step.indexedBy);
     }
 
     /** The write is kept even if the newest mapping would refuse it. */
@@ -208,14 +208,13 @@ final class Replay {
                     source == null
                             ? List.of()
                             : DocumentParser.parseLenient(step.mapping.schema(), document.id(), source),
-                    IndexedBy.UNKNOWN,
-                    false);
+                    IndexedBy.UNKNOWN);
         } catch (RuntimeException e) {
             LOG.warn(
                     "the document at sequence number {} no longer fits its mapping; only its id and source are kept",
                     document.revision().seqNo(),
                     e);
-            documents.index(document, List.of(), IndexedBy.UNKNOWN, false);
+            documents.index(document, List.of(), IndexedBy.UNKNOWN);
         }
     }
 }

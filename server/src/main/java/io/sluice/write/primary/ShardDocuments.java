@@ -93,17 +93,24 @@ final class ShardDocuments {
     /**
      * Applies a write.
      *
-     * @param knownNew whether no document with its id exists
      * @throws IllegalArgumentException if Lucene refuses a field, in which case nothing has changed
      */
-    void store(Document document, List<IndexableField> fields, IndexedBy indexedBy, boolean knownNew)
-            throws IOException {
-        index(document, fields, indexedBy, knownNew);
-        remember(document, indexedBy);
+    void store(Document document, Decision.Write write) throws IOException {
+        index(document, write);
+        remember(document, write.indexedBy());
     }
 
     /** The first half of {@link #store}. Several threads may call it at once, for different ids. */
-    void index(Document document, List<IndexableField> fields, IndexedBy indexedBy, boolean knownNew)
+    void index(Document document, Decision.Write write) throws IOException {
+        index(document, write.fields(), write.indexedBy(), write.findsNothing(), write.replaced());
+    }
+
+    /** The same when nothing is known of what it replaces. */
+    void index(Document document, List<IndexableField> fields, IndexedBy indexedBy) throws IOException {
+        index(document, fields, indexedBy, false, null);
+    }
+
+    private void index(Document document, List<IndexableField> fields, IndexedBy indexedBy, boolean knownNew, @Nullable DocLocation replaced)
             throws IOException {
         Revision revision = document.revision();
         byte[] source = document.source();
@@ -118,7 +125,8 @@ final class ShardDocuments {
                             indexedBy,
                             source),
                     fields,
-                    knownNew);
+                    knownNew,
+                    replaced);
         } else if (!knownNew) {
             writer.delete(document.id());
         }

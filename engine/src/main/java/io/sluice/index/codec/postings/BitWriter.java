@@ -44,7 +44,12 @@ final class BitWriter {
     }
 
     void bytes(byte[] from, int offset, int length) {
-        for (int i = 0; i < length; i++) bits(from[offset + i] & 0xFF, Byte.SIZE);
+        int at = offset;
+        for (int end = offset + length, count; at < end && at + Long.BYTES <= from.length; at += count) {
+            count = Math.min(end - at, BitReader.WINDOW / Byte.SIZE);
+            bits((long) BitUtil.VH_LE_LONG.get(from, at) & ((1L << (Byte.SIZE * count)) - 1), Byte.SIZE * count);
+        }
+        for (; at < offset + length; at++) bits(from[at] & 0xFF, Byte.SIZE);
     }
 
     void padToByte() {
