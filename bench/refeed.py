@@ -2,6 +2,7 @@
 """Feeds a group of four nodes all its listings again at full speed, while 'sluice bench' sends it searches and checks them.
 
 Each node is held to two of this script's cores, and the store and the generators to the rest, so it should have nine or more.
+With five to eight, each node has one.
 """
 
 import argparse
@@ -20,19 +21,21 @@ INDEX = "sluice-bench"
 BENCH = (ROOT / "bin/sluice", "bench")
 BULK = 500
 SENDERS_A_NODE = 3
+CORES_A_NODE = 1 if 5 <= len(os.sched_getaffinity(0)) < 9 else 2
 
 
 def pin(cluster, generator):
-    """With fewer than nine cores, everything shares them."""
+    """With fewer than five cores, everything shares them."""
     cores = sorted(os.sched_getaffinity(0))
-    if len(cores) < 9:
+    if len(cores) < 5:
         return False
     shares = {
-        node["pid"]: cores[2 * i : 2 * i + 2]
+        node["pid"]: cores[CORES_A_NODE * i : CORES_A_NODE * (i + 1)]
         for i, node in enumerate(cluster.processes("node"))
     }
     shares |= dict.fromkeys(
-        (generator.pid, cluster.process("store")["pid"], os.getpid()), cores[8:]
+        (generator.pid, cluster.process("store")["pid"], os.getpid()),
+        cores[4 * CORES_A_NODE :],
     )
     for pid, own in shares.items():
         subprocess.run(
@@ -65,14 +68,22 @@ def read_bulks(cluster):
     return ["".join(lines[i::count]) for i in range(count)]
 
 
-def stage(cluster, bulks, timeline, seconds):
-    """With no bulks it measures the searches alone."""
+def count_writers(cluster):
+    copies = cluster.ok("GET", f"/_cat/shards/{INDEX}?format=json")
+    return len({copy["node"] for copy in copies if copy["prirep"] == "p"})
+
+
+def stage(cluster, bulks, timeline, seconds, lead=0):
+    """With no bulks it measures the searches alone. Its first seconds, in which primaries may move, are reported apart."""
     taken, stop, turns = [], threading.Event(), itertools.count()
+
+    waits, refused = [], []
 
     def feed(url):
         while not stop.is_set():
             turn = next(turns)
             body = bulks[turn % len(bulks)].replace("@PASS@", f"p{turn}")
+            began = time.monotonic()
             status, answer = call(
                 "POST",
                 f"{url}/{INDEX}/_bulk?filter_path=items.*.status",
@@ -82,16 +93,21 @@ def stage(cluster, bulks, timeline, seconds):
             items = answer["items"] if status == 200 else []
             good = sum(item["index"]["status"] < 300 for item in items)
             taken.append(good)
+            waits.append(time.monotonic() - began)
             if not items or good < len(items):
+                refused.append(status)
                 time.sleep(0.2)
 
     urls = [cluster.url(node) for node in cluster.nodes()] * SENDERS_A_NODE
     with ThreadPoolExecutor(len(urls)) as pool:
         try:
             senders = [pool.submit(feed, url) for url in urls if bulks]
-            time.sleep(seconds / 3 if bulks else 0)
+            start = len(timeline())
+            time.sleep(lead)
+            lead_waits = list(waits)
             usage, before, first = Usage(cluster), sum(taken), len(timeline())
             time.sleep(seconds)
+            writers = count_writers(cluster)
             figures, listings, rows = (
                 usage.figures(),
                 sum(taken) - before,
@@ -102,6 +118,19 @@ def stage(cluster, bulks, timeline, seconds):
     for sender in senders:
         sender.result()
     figures["listings_per_second"] = round(listings / figures["seconds"])
+    if bulks:
+        figures["writers"] = writers
+        figures["bytes_a_listing"] = figures["store_bytes_up"] // max(1, listings)
+        figures["bulks_not_taken_whole"] = len(refused)
+        figures["bulk_p99_seconds"] = percentile(waits[len(lead_waits) :], 0.99)
+        figures["lead"] = {
+            "listings_per_second": round(before / lead),
+            "slowest_bulk_seconds": percentile(lead_waits, 1),
+            "searches_unanswered": sum(
+                row.get("searches_sent", 0) - row.get("searches_answered", 0)
+                for row in timeline()[start:first]
+            ),
+        }
     for count in ("searches_sent", "searches_answered"):
         figures[count] = sum(row.get(count, 0) for row in rows)
     for timing in ("routed_ms", "catalog_ms", "freshness_ms"):
@@ -154,9 +183,15 @@ def measure(cluster, options, seed):
     ) as generator:
         try:
             until(lambda: len(timeline()) > options.seconds, 300, "searches")
+            until(lambda: count_writers(cluster) == 1, 120, "one writer")
             figures = {"pinned": pin(cluster, generator)}
             figures["no_feed"] = stage(cluster, [], timeline, options.seconds)
-            figures["feed"] = stage(cluster, bulks, timeline, options.seconds)
+            figures["feed"] = stage(
+                cluster, bulks, timeline, options.seconds, options.lead
+            )
+            ended = time.monotonic()
+            until(lambda: count_writers(cluster) == 1, 120, "one writer")
+            figures["seconds_until_one_writer"] = round(time.monotonic() - ended)
         finally:
             generator.kill()
             os.sched_setaffinity(0, cores)
@@ -171,4 +206,7 @@ if __name__ == "__main__":
         "--items", type=int, default=200_000, help="20000 is a quick size"
     )
     parser.add_argument("--seconds", type=int, default=30, help="of each stage")
-    run(parser, ("--nodes", 4, "--heap", "2g", "--processors", 2), measure)
+    parser.add_argument(
+        "--lead", type=int, default=45, help="seconds of the feed before it is measured"
+    )
+    run(parser, ("--nodes", 4, "--heap", "2g", "--processors", CORES_A_NODE), measure)

@@ -134,9 +134,7 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
         if (plain.length < LOAD_BYTES) return LEVEL;
         long digits = 0;
         for (int i = 0; i < plain.length; i += SAMPLED_ONE_IN) digits += Character.isDigit(plain[i]) ? 1 : 0;
-        return (double) digits * SAMPLED_ONE_IN / plain.length > DIGITS_IN_VECTORS
-                ? LEVEL_FOR_VECTORS
-                : LEVEL;
+        return (double) digits * SAMPLED_ONE_IN / plain.length > DIGITS_IN_VECTORS ? LEVEL_FOR_VECTORS : LEVEL;
     }
 
     public static LogSlot decode(byte[] bytes) {

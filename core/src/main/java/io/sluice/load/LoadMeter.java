@@ -1,10 +1,10 @@
 package io.sluice.load;
 
-import java.util.function.Supplier;
 import io.sluice.id.ShardId;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * One node's load: how long searches wait, and what its shards cost. Thread-safe.
@@ -92,7 +92,8 @@ public final class LoadMeter {
      * @param seqNos the newest operation of each copy that has caught up
      * @param indexing is asked only every few seconds
      */
-    public synchronized NodeLoad report(boolean warm, List<ShardId> coldCopies, Map<ShardId, Long> seqNos, Supplier<IndexingTotals> indexing) {
+    public synchronized NodeLoad report(
+            boolean warm, List<ShardId> coldCopies, Map<ShardId, Long> seqNos, Supplier<IndexingTotals> indexing) {
         return new NodeLoad(warm, coldCopies, processors, shards.costs(seqNos, indexing, nanos.getAsLong()));
     }
 

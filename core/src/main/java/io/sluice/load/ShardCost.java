@@ -11,7 +11,10 @@ import io.sluice.schema.Tag;
  * @param fillsNode whether it was so fed while its node's processors were nearly full
  */
 public record ShardCost(
-        long searchMillicores, long writesPerMinute, @Tag(1) long fedBytesPerSecond, @Tag(2) boolean fillsNode) {
+        long searchMillicores,
+        long writesPerMinute,
+        @Tag(1) long fedBytesPerSecond,
+        @Tag(2) boolean fillsNode) {
     public static final ShardCost NONE = new ShardCost(0, 0);
 
     public ShardCost(long searchMillicores, long writesPerMinute) {

@@ -1,12 +1,12 @@
 package io.sluice.load;
 
-import java.util.function.Supplier;
 import io.sluice.id.ShardId;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Adds up what each copy costs, a window at a time. So a status has news of costs only once in a window. */
 final class ShardMeter {
@@ -49,7 +49,9 @@ final class ShardMeter {
             long fed = fedBytesPerSecond(shard, indexed, elapsed);
             ShardCost cost = new ShardCost(
                     searched.getOrDefault(shard, 0L) * 1_000 / elapsed,
-                    Math.round(writes * (double) TimeUnit.MINUTES.toNanos(1) / (double) elapsed), fed, full && fed > 0);
+                    Math.round(writes * (double) TimeUnit.MINUTES.toNanos(1) / (double) elapsed),
+                    fed,
+                    full && fed > 0);
             if (!cost.equals(ShardCost.NONE)) costs.put(shard, cost);
         });
         seqNosAtStart = seqNos;

@@ -1,12 +1,12 @@
 package io.sluice.load;
 
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.id.ShardId;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A node of two processors. */
@@ -68,13 +68,17 @@ class LoadMeterTest {
     void aShardsCostIsThatOfTheLastWholeWindow() {
         ShardId shard = new ShardId("a", 0);
         now += 5_000 * MILLI;
-        assertThat(meter.report(true, List.of(), Map.of(shard, 7_000L), () -> IndexingTotals.NONE).costs())
+        assertThat(meter.report(true, List.of(), Map.of(shard, 7_000L), () -> IndexingTotals.NONE)
+                        .costs())
                 .as("loading is not writing")
                 .isEmpty();
         meter.onSearched(shard, 1_000 * MILLI);
-        assertThat(meter.report(true, List.of(), Map.of(shard, 7_010L), () -> IndexingTotals.NONE).costs()).isEmpty();
+        assertThat(meter.report(true, List.of(), Map.of(shard, 7_010L), () -> IndexingTotals.NONE)
+                        .costs())
+                .isEmpty();
         now += 5_000 * MILLI;
-        assertThat(meter.report(true, List.of(), Map.of(shard, 7_050L), () -> IndexingTotals.NONE).costs())
+        assertThat(meter.report(true, List.of(), Map.of(shard, 7_050L), () -> IndexingTotals.NONE)
+                        .costs())
                 .isEqualTo(Map.of(shard, new ShardCost(200, 600)));
     }
 
@@ -90,7 +94,9 @@ class LoadMeterTest {
     private @Nullable ShardCost costAfterAWindow(ShardId shard, long indexedBytes, long cpuNanos) {
         now += 5_000 * MILLI;
         IndexingTotals totals = new IndexingTotals(Map.of(shard, indexedBytes), cpuNanos);
-        return meter.report(true, List.of(), Map.of(shard, 0L), () -> totals).costs().get(shard);
+        return meter.report(true, List.of(), Map.of(shard, 0L), () -> totals)
+                .costs()
+                .get(shard);
     }
 
     private void work(int jobs, long millis, SearchJobKind... kinds) {

@@ -1,10 +1,10 @@
 package io.sluice.mapping;
 
-import io.sluice.json.JsonMembers;
 import com.fasterxml.jackson.core.JsonParser;
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.Amendment.Edit;
 import io.sluice.json.Json;
+import io.sluice.json.JsonMembers;
 import io.sluice.json.RawJson;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedObject;

@@ -1,11 +1,11 @@
 package io.sluice.index;
 
-import io.sluice.index.writer.DocLocation;
-import io.sluice.index.writer.Load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.id.CheckpointId;
 import io.sluice.index.document.StoredDocument;
+import io.sluice.index.writer.DocLocation;
+import io.sluice.index.writer.Load;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.shard.CommitPoint;
 import io.sluice.shard.FakeLink;

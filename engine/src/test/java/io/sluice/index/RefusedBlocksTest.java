@@ -1,6 +1,5 @@
 package io.sluice.index;
 
-import io.sluice.index.writer.Load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +9,7 @@ import io.sluice.id.CheckpointId;
 import io.sluice.index.document.Families;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.document.StoredDocuments;
+import io.sluice.index.writer.Load;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.json.Json;
 import io.sluice.mapping.DocumentParser;

@@ -1,6 +1,5 @@
 package io.sluice.index;
 
-import io.sluice.index.writer.Load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import io.sluice.index.document.StoredDocument;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.index.reader.ReaderState;
+import io.sluice.index.writer.Load;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;

@@ -1,12 +1,11 @@
 package io.sluice.index;
 
-import org.jspecify.annotations.Nullable;
-import io.sluice.index.writer.DocLocation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.index.document.Amendment;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.document.StoredDocuments;
+import io.sluice.index.writer.DocLocation;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.shard.IndexFile;
 import java.io.IOException;
@@ -39,6 +38,7 @@ import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.MultiBits;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.IORunnable;
+import org.jspecify.annotations.Nullable;
 
 /** Small steps that the tests of this package share. */
 final class Shards {

@@ -28,7 +28,25 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class IndexedTokensTest {
     private static final int GAP = 7;
     private static final List<String> PIECES = List.of(
-            " ", " ", " ", " ", "the", "Sofa", "couch", "TV", "running", "3.5", "1,000", "it's", "a_b", ".", "-", ":", "größe", "日本", "x".repeat(90));
+            " ",
+            " ",
+            " ",
+            " ",
+            "the",
+            "Sofa",
+            "couch",
+            "TV",
+            "running",
+            "3.5",
+            "1,000",
+            "it's",
+            "a_b",
+            ".",
+            "-",
+            ":",
+            "größe",
+            "日本",
+            "x".repeat(90));
 
     private static final String SETTINGS = """
             {"analysis": {
@@ -41,7 +59,15 @@ final class IndexedTokensTest {
                            "alike": {"tokenizer": "standard", "filter": ["lowercase", "alike"]}}}}""";
 
     @ParameterizedTest
-    @CsvSource({"standard,true", "stopped,false", "cut,false", "english,false", "starts,false", "pairs,false", "alike,false"})
+    @CsvSource({
+        "standard,true",
+        "stopped,false",
+        "cut,false",
+        "english,false",
+        "starts,false",
+        "pairs,false",
+        "alike,false"
+    })
     void aTextHasItsAnalyzersTokens(String analyzer, boolean takesAShortcut) throws IOException {
         Schema schema = schema(analyzer, true);
         Random random = new Random(analyzer.hashCode());
@@ -51,7 +77,9 @@ final class IndexedTokensTest {
             String text = text(random, round % 10 == 0 ? 200 : 12);
             reuse = fieldsOf(schema, "text", text).getFirst().tokenStream(Analyzers.KEYWORD, reuse);
             if (reuse instanceof ListedTokens) listed++;
-            assertThat(read(reuse, 0)).as(text).isEqualTo(read(analyzerOf(schema).tokenStream("text", text), GAP));
+            assertThat(read(reuse, 0))
+                    .as(text)
+                    .isEqualTo(read(analyzerOf(schema).tokenStream("text", text), GAP));
         }
         if (takesAShortcut) assertThat(listed).isGreaterThan(100);
     }
@@ -64,14 +92,16 @@ final class IndexedTokensTest {
         for (int round = 0; round < 500; round++) {
             String text = text(random, 8);
             List<BytesRef> expected = new ArrayList<>();
-            try (TokenStream paths = new ConcatenateGraphFilter(analyzerOf(schema).tokenStream("text", text), separated, true, 256)) {
+            try (TokenStream paths =
+                    new ConcatenateGraphFilter(analyzerOf(schema).tokenStream("text", text), separated, true, 256)) {
                 TermToBytesRefAttribute path = paths.getAttribute(TermToBytesRefAttribute.class);
                 paths.reset();
                 while (paths.incrementToken()) {
                     if (path.getBytesRef().length > 0) expected.add(BytesRef.deepCopyOf(path.getBytesRef()));
                 }
             }
-            assertThat(fieldsOf(schema, "suggest", text).stream().map(field -> Completion.of(field.binaryValue()).form()))
+            assertThat(fieldsOf(schema, "suggest", text).stream()
+                            .map(field -> Completion.of(field.binaryValue()).form()))
                     .as(text)
                     .isEqualTo(expected);
         }
@@ -94,7 +124,8 @@ final class IndexedTokensTest {
 
     private static String text(Random random, int mostPieces) {
         StringBuilder text = new StringBuilder();
-        for (int left = random.nextInt(mostPieces); left > 0; left--) text.append(PIECES.get(random.nextInt(PIECES.size())));
+        for (int left = random.nextInt(mostPieces); left > 0; left--)
+            text.append(PIECES.get(random.nextInt(PIECES.size())));
         return text.toString();
     }
 
@@ -111,7 +142,8 @@ final class IndexedTokensTest {
             PositionIncrementAttribute increment = tokens.getAttribute(PositionIncrementAttribute.class);
             tokens.reset();
             while (tokens.incrementToken())
-                read.add(increment.getPositionIncrement() + " " + term.getBytesRef().utf8ToString());
+                read.add(increment.getPositionIncrement() + " "
+                        + term.getBytesRef().utf8ToString());
             tokens.end();
             read.add("then " + (increment.getPositionIncrement() + gap));
         }

@@ -1,21 +1,21 @@
 package io.sluice.node;
 
 import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
-import io.sluice.write.primary.Primaries;
-import io.sluice.load.IndexingTotals;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus.CopyStatus;
 import io.sluice.cluster.NodeStatus.PrimaryState;
 import io.sluice.cluster.NodeStatus.PrimaryStatus;
 import io.sluice.id.ShardId;
 import io.sluice.load.Duties;
+import io.sluice.load.IndexingTotals;
 import io.sluice.load.LoadMeter;
 import io.sluice.load.NodeLoad;
 import io.sluice.membership.ClusterMember;
 import io.sluice.replication.Replication;
 import io.sluice.replication.follow.Copy;
 import io.sluice.runtime.Clock;
+import io.sluice.write.primary.Primaries;
+import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

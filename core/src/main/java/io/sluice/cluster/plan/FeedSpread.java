@@ -69,7 +69,8 @@ final class FeedSpread {
     /** Call it every five seconds, which is how often nodes report their costs. */
     void round(long nowMillis) {
         feeds.keySet().retainAll(Set.copyOf(state.groups.all()));
-        int promised = feeds.keySet().stream().mapToInt(FeedSpread::requestsToCome).sum();
+        int promised =
+                feeds.keySet().stream().mapToInt(FeedSpread::requestsToCome).sum();
         for (Group group : state.groups.all()) {
             Feed feed = feeds.get(group);
             boolean isSpread = feed != null && feed.aloneBytesPerSecond > 0;
@@ -102,8 +103,8 @@ final class FeedSpread {
 
     /** The shares count a writer only once it has primaries. */
     private static int requestsToCome(Group group) {
-        boolean waiting = group.shards.stream()
-                .anyMatch(shard -> shard.feedsOn != null && !shard.feedsOn.equals(shard.primary));
+        boolean waiting =
+                group.shards.stream().anyMatch(shard -> shard.feedsOn != null && !shard.feedsOn.equals(shard.primary));
         return waiting ? RequestShares.needOfSpreading(group) : 0;
     }
 

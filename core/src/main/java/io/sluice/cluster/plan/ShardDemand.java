@@ -25,7 +25,8 @@ final class ShardDemand {
             if (shard.loading.contains(node)) continue;
             ShardCost cost = node.status.load().costs().getOrDefault(shard.id, ShardCost.NONE);
             millicores += cost.searchMillicores();
-            if (node.isWriter() && node.equals(shard.primary) && shard.wantedReplicas > 0) spilled += cost.searchMillicores();
+            if (node.isWriter() && node.equals(shard.primary) && shard.wantedReplicas > 0)
+                spilled += cost.searchMillicores();
             writesPerMinute = Math.max(writesPerMinute, cost.writesPerMinute());
         }
         double kept = known ? Math.pow(0.5, (double) (nowMillis - updatedAtMillis) / HALF_LIFE_MILLIS) : 0;

@@ -105,7 +105,8 @@ class FeedSpreadTest {
         List<ShardId> shards = List.copyOf(cluster.layout().shards().keySet());
         for (ShardId shard : shards) {
             cluster.bucket.feeds.put(shard, Math.round(nodesWorth * INDEXED_BYTES_A_SECOND / shards.size()));
-            cluster.setTraits(shard, new Traits(SHARD_BYTES, searched * 2 * cluster.running.size() / shards.size(), 60));
+            cluster.setTraits(
+                    shard, new Traits(SHARD_BYTES, searched * 2 * cluster.running.size() / shards.size(), 60));
         }
     }
 }

@@ -19,7 +19,7 @@ public final class ListedTokens extends TokenStream {
 
     private ListedTokens() {}
 
-    /** @param gap how many positions are left empty after the last token */
+    /** The gap is how many positions are left empty after the last token. */
     public static ListedTokens of(TokenList list, int gap, @Nullable TokenStream reuse) {
         ListedTokens tokens = reuse instanceof ListedTokens used ? used : new ListedTokens();
         tokens.list = list;

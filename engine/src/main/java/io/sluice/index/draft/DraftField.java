@@ -1,7 +1,7 @@
 package io.sluice.index.draft;
 
-import io.sluice.index.document.TokenList;
 import io.sluice.index.document.ListedTokens;
+import io.sluice.index.document.TokenList;
 import java.io.IOException;
 import java.util.HashMap;
 import org.apache.lucene.analysis.Analyzer;

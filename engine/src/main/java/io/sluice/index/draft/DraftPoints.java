@@ -1,8 +1,8 @@
 package io.sluice.index.draft;
 
-import org.apache.lucene.index.FieldInfo;
 import java.io.IOException;
 import org.apache.lucene.codecs.MutablePointTree;
+import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.PointValues;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;

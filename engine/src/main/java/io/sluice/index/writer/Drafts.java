@@ -1,11 +1,11 @@
 package io.sluice.index.writer;
 
-import java.util.HashMap;
 import io.sluice.index.document.MetadataFields;
 import io.sluice.index.draft.SegmentDraft;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +36,10 @@ final class Drafts {
      *
      * @param replaced Lucene's only document with that id, if its place is known
      */
-    private record Latest(@Nullable SegmentDraft draft, int block, @Nullable DocLocation replaced) {
+    private record Latest(
+            @Nullable SegmentDraft draft,
+            int block,
+            @Nullable DocLocation replaced) {
         static final Latest IN_LUCENE = new Latest(null, 0, null);
     }
 
@@ -118,7 +121,8 @@ final class Drafts {
      * @param segments those of the last flush
      * @param onCut runs if there are drafts, when later writes can no longer get into either
      */
-    void flush(List<SegmentReader> segments, ShardWriter.Crew crew, Runnable onCut, IORunnable flushLucene) throws IOException {
+    void flush(List<SegmentReader> segments, ShardWriter.Crew crew, Runnable onCut, IORunnable flushLucene)
+            throws IOException {
         if (!current.hasDocuments) {
             dropUnused();
             flushLucene.run();

@@ -25,7 +25,8 @@ final class IdLookup {
     private record Leaf(SegmentReader segment, StoredDocuments documents, Amendments amendments) {}
 
     IdLookup(IdLookups.Flush flush, @Nullable IdLookup previous) throws IOException {
-        this.seeker = new IdSeeker(flush.segments(), flush.filters(), flush.sharedFilters(), previous == null ? null : previous.seeker);
+        this.seeker = new IdSeeker(
+                flush.segments(), flush.filters(), flush.sharedFilters(), previous == null ? null : previous.seeker);
         for (SegmentReader segment : flush.segments()) {
             String name = segment.getSegmentName();
             Leaf known = previous == null ? null : previous.leaves.get(name);

@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads documents by id from a writer's latest flush, for any number of threads. Each uses an {@link IdLookup} that is free. */
 final class IdLookups {
-    record Flush(List<SegmentReader> segments, Map<String, IdFilter> filters, Map<String, IdFilter> sharedFilters, Map<String, Amendments> amendments) {}
+    record Flush(
+            List<SegmentReader> segments,
+            Map<String, IdFilter> filters,
+            Map<String, IdFilter> sharedFilters,
+            Map<String, Amendments> amendments) {}
 
     private record Idle(IdLookup lookup, Flush flush) {}
 

@@ -38,14 +38,20 @@ final class IdSeeker {
     }
 
     /** It takes over the cursors of {@code previous}, so the two must not be used at once. */
-    IdSeeker(List<SegmentReader> segments, Map<String, IdFilter> filters, Map<String, IdFilter> sharedFilters, @Nullable IdSeeker previous) {
+    IdSeeker(
+            List<SegmentReader> segments,
+            Map<String, IdFilter> filters,
+            Map<String, IdFilter> sharedFilters,
+            @Nullable IdSeeker previous) {
         for (SegmentReader segment : segments.reversed()) {
             Cursor cursor = previous == null ? null : previous.cursors.get(segment.getSegmentName());
             if (cursor == null) cursor = new Cursor();
             cursors.put(segment.getSegmentName(), cursor);
             IdFilter shared = sharedFilters.getOrDefault(segment.getSegmentName(), IdFilter.NONE);
             if (runs.isEmpty() || !runs.getLast().filter().equals(shared)) runs.add(new Run(shared, new ArrayList<>()));
-            runs.getLast().leaves().add(new Leaf(segment, filters.getOrDefault(segment.getSegmentName(), IdFilter.NONE), cursor));
+            runs.getLast()
+                    .leaves()
+                    .add(new Leaf(segment, filters.getOrDefault(segment.getSegmentName(), IdFilter.NONE), cursor));
         }
     }
 

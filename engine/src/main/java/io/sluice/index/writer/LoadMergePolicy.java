@@ -124,7 +124,8 @@ final class LoadMergePolicy extends FilterMergePolicy {
         return bytes;
     }
 
-    private boolean isOfOnePass(SegmentCommitInfo segment, long leastBytes, double mostDeleted, MergeContext context) throws IOException {
+    private boolean isOfOnePass(SegmentCommitInfo segment, long leastBytes, double mostDeleted, MergeContext context)
+            throws IOException {
         return segment.sizeInBytes() > leastBytes
                 && segment.sizeInBytes() <= largestPile
                 && context.numDeletesToMerge(segment) < mostDeleted * segment.info.maxDoc();

@@ -175,7 +175,8 @@ public final class ShardWriter implements Closeable {
         return docsInShard() + block.size() <= DocumentLimit.ofLucene();
     }
 
-    private void add(String id, List<List<IndexableField>> block, boolean knownNew, @Nullable DocLocation place) throws IOException {
+    private void add(String id, List<List<IndexableField>> block, boolean knownNew, @Nullable DocLocation place)
+            throws IOException {
         if (!drafts.add(id, block, knownNew, place)) {
             Term replaced = knownNew ? null : new Term(MetadataFields.ID, id);
             drafts.changeInLucene(id, () -> {

@@ -1,6 +1,5 @@
 package io.sluice.mapping.field;
 
-import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import io.sluice.index.document.ListedTokens;
 import io.sluice.mapping.analysis.Analyzers;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.AnalyzerWrapper;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.document.Field;

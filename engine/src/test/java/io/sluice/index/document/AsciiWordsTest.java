@@ -1,18 +1,18 @@
 package io.sluice.index.document;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
-import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The words must be exactly those of the standard analyzer. */
@@ -25,8 +25,8 @@ final class AsciiWordsTest {
     @Test
     void everyCharacterBetweenAnyTwoKinds() throws IOException {
         for (char middle = 0; middle < 128; middle++) {
-            for (char before : OF_EACH_KIND.toCharArray()) {
-                for (char after : OF_EACH_KIND.toCharArray()) assertSameWords("" + before + middle + after);
+            for (String before : OF_EACH_KIND.splitWithDelimiters("", 0)) {
+                for (String after : OF_EACH_KIND.splitWithDelimiters("", 0)) assertSameWords(before + middle + after);
             }
         }
     }
@@ -48,7 +48,10 @@ final class AsciiWordsTest {
         for (int round = 0; round < 3_000; round++) {
             StringBuilder text = new StringBuilder();
             for (int left = random.nextInt(300); left > 0; left--) {
-                if (random.nextInt(100) == 0) text.append(' ').repeat("x_1".charAt(left % 3), random.nextInt(200)).append(' ');
+                if (random.nextInt(100) == 0)
+                    text.append(' ')
+                            .repeat("x_1".charAt(left % 3), random.nextInt(200))
+                            .append(' ');
                 else if (random.nextBoolean()) text.append(OF_EACH_KIND.charAt(random.nextInt(OF_EACH_KIND.length())));
                 else text.append((char) random.nextInt(128));
             }
@@ -74,7 +77,8 @@ final class AsciiWordsTest {
             PositionIncrementAttribute increment = tokens.getAttribute(PositionIncrementAttribute.class);
             tokens.reset();
             while (tokens.incrementToken())
-                read.add(increment.getPositionIncrement() + " " + term.getBytesRef().utf8ToString());
+                read.add(increment.getPositionIncrement() + " "
+                        + term.getBytesRef().utf8ToString());
             tokens.end();
             read.add("then " + increment.getPositionIncrement());
         }

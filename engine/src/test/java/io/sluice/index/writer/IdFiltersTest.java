@@ -1,8 +1,5 @@
 package io.sluice.index.writer;
 
-import org.apache.lucene.index.NoMergePolicy;
-import java.util.Set;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.index.document.MetadataFields;
@@ -10,12 +7,15 @@ import io.sluice.memory.Account;
 import io.sluice.memory.MemoryLedger;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.NoMergePolicy;
 import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.util.BytesRef;
@@ -88,8 +88,9 @@ final class IdFiltersTest {
             for (int i = 0; i < flushes * each; i++)
                 writer.addDocument(List.of(new StringField(MetadataFields.ID, "item" + i, Field.Store.NO)));
             try (DirectoryReader load = DirectoryReader.open(writer)) {
-                List<SegmentReader> segments =
-                        load.leaves().stream().map(leaf -> (SegmentReader) leaf.reader()).toList();
+                List<SegmentReader> segments = load.leaves().stream()
+                        .map(leaf -> (SegmentReader) leaf.reader())
+                        .toList();
                 assertThat(own.sharedBy(segments.subList(0, 10))).isEmpty();
                 Map<String, IdFilter> shared = own.sharedBy(segments);
                 assertThat(Set.copyOf(shared.values())).hasSize(2);

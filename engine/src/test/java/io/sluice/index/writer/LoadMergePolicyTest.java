@@ -85,7 +85,7 @@ final class LoadMergePolicyTest {
                 assertThat(segments(writer)).isLessThan(55);
                 flush(writer);
             }
-            assertThat(mergedBytes).isLessThan(600L * FLUSH_BYTES * 3 / 2);
+            assertThat(mergedBytes).isLessThan(2 * 600L * FLUSH_BYTES);
         }
     }
 

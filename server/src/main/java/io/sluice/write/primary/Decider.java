@@ -241,7 +241,8 @@ record Decider(
                     yield new Decision.Amend(held.place(), held.seqNo(), version, source, edits);
                 Result result = exists(current) ? Result.UPDATED : Result.CREATED;
                 boolean reroutes = current != null && !current.deleted() && !Objects.equals(current.routing(), routing);
-                yield new Decision.Write(result, version, routing, source, fields, today, reroutes, held == null ? null : held.place());
+                yield new Decision.Write(
+                        result, version, routing, source, fields, today, reroutes, held == null ? null : held.place());
             }
             case ParsedDocument.NeedsMapping needed ->
                 new Decision.NeedsMapping(operation.id(), version, routing, source, needed.addition());

@@ -1,8 +1,8 @@
 package io.sluice.write.primary;
 
-import java.util.function.LongSupplier;
 import io.sluice.index.writer.Load;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * Tells from how much a shard has indexed lately whether it is being loaded, and how many threads that is worth. Each

@@ -1,6 +1,5 @@
 package io.sluice.write.primary;
 
-import java.util.HashMap;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.catalog.CatalogService;
@@ -28,6 +27,7 @@ import io.sluice.write.message.WriteEnvelope;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;

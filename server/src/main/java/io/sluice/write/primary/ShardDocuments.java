@@ -1,6 +1,5 @@
 package io.sluice.write.primary;
 
-import java.util.function.LongSupplier;
 import io.sluice.index.document.Amendment;
 import io.sluice.index.document.IndexedBy;
 import io.sluice.index.document.StoredDocument;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.apache.lucene.index.IndexableField;
 import org.jspecify.annotations.Nullable;
 
@@ -110,7 +110,12 @@ final class ShardDocuments {
         index(document, fields, indexedBy, false, null);
     }
 
-    private void index(Document document, List<IndexableField> fields, IndexedBy indexedBy, boolean knownNew, @Nullable DocLocation replaced)
+    private void index(
+            Document document,
+            List<IndexableField> fields,
+            IndexedBy indexedBy,
+            boolean knownNew,
+            @Nullable DocLocation replaced)
             throws IOException {
         Revision revision = document.revision();
         byte[] source = document.source();

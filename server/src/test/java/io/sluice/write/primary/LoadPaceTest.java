@@ -1,8 +1,8 @@
 package io.sluice.write.primary;
 
-import io.sluice.index.writer.Load;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.index.writer.Load;
 import org.junit.jupiter.api.Test;
 
 final class LoadPaceTest {
