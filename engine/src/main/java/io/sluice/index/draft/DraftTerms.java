@@ -89,7 +89,7 @@ final class DraftTerms {
     private static long bytesAt(BytesRef term, int from, int count) {
         int at = term.offset + from;
         // In two shifts, since one of 64 would do nothing.
-        if (at + Long.BYTES <= term.bytes.length) return longAt(term.bytes, at) & ~(-1L << 4 * count << 4 * count);
+        if (at + Long.BYTES <= term.bytes.length) return longAt(term.bytes, at) & ~(-1L << (4 * count) << (4 * count));
         long read = 0;
         for (int i = 0; i < count; i++) read |= (term.bytes[at + i] & 0xFFL) << (Byte.SIZE * i);
         return read;
