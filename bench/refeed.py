@@ -166,8 +166,8 @@ def measure(cluster, options, seed):
 
     traffic = [
         "--reuse",
-        "--searches=250",
-        "--catalog-searches=50",
+        f"--searches={options.searches * 5 // 6}",
+        f"--catalog-searches={options.searches // 6}",
         "--updates=0",
         "--markers=4",
         "--warm-up=0s",
@@ -209,4 +209,5 @@ if __name__ == "__main__":
     parser.add_argument(
         "--lead", type=int, default=45, help="seconds of the feed before it is measured"
     )
+    parser.add_argument("--searches", type=int, default=300, help="a second")
     run(parser, ("--nodes", 4, "--heap", "2g", "--processors", CORES_A_NODE), measure)

@@ -134,7 +134,7 @@ public final class ShardWriter implements Closeable {
         put(document, fields, knownNew, null);
     }
 
-    /** @param replaced where {@link #find} found the id, which saves a search, or null if it may have been put again since */
+    /** The same, given where {@link #find} found the id. That saves a search, and is null if it may have been put again since. */
     public void put(
             StoredDocument document,
             List<? extends IndexableField> fields,
