@@ -292,7 +292,7 @@ public final class MappedCompletion extends MappedOpaque {
         BytesRef only = onlyForm(used, text, meter);
         if (only != null) {
             meter.addBytes(AnalysisMeter.bytesOfKeptToken(only.length));
-            visitor.test(only);
+            var _ = visitor.test(only);
             return;
         }
         try (TokenStream paths = new ConcatenateGraphFilter(
