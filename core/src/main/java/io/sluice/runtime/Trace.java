@@ -32,7 +32,7 @@ public enum Trace {
     SEARCH_RUN,
     /** The processor time within {@link #SEARCH_RUN}. */
     SEARCH_CPU,
-    /** This and all below are of searches without routing. A call is to one node, for its shards. */
+    /** This and all below are of searches of several shards. A call is to one node, for its shards. */
     CALL,
     RELAY_CALL,
     /** From a search's start until every shard has answered. */
