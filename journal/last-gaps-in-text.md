@@ -15,7 +15,7 @@ Each was a known issue with a test. They had stayed because of [the rule](two-ru
 
 The filter is built only for a text that has both a gap and a spoiled graph. If the field's own analyzer moves words, its positions may have lost the gap too, and a filter by positions would reject the very text. There the source decides.
 
-So rule 2 now has an exception. `WordRulesTest` excuses a phrase's miss only if a form of the text loses a word and the product spells out no form of it. Its 120 shops had five such products, and each lacked the phrase when we read it. `RandomSynonymsTest` still computes the exact set of hits.
+So rule 2 now has an exception. `WordRulesTest` excuses a phrase's miss only if a form of the text loses a word and the product spells out no form of it. Its 120 shops had five such products, and each lacked the phrase when we read it. One of 700 shops, seed 395, is still reported: the judge counts an entry that the lenient list left out, and the product does lack the gap. `RandomSynonymsTest` still computes the exact set of hits.
 
 Our first version wrapped the phrase in the query that reads sources. That hid its clauses from the limit on them, which a test caught.
 
@@ -32,6 +32,8 @@ Shingles without unigrams, and `cjk_bigram`, make terms that depend on which syn
 | Refuse such queries | With the standard tokenizer every Chinese synonym has several words, so searches that work today would fail |
 | Feed each path's tokens to the joining filter | `cjk_bigram` goes by a token's type and offsets, and a synonym has neither of its own |
 | **Write the text out with each choice of synonyms, and analyze that without them** | Chosen, up to 256 choices. Each is a reading beside the usual one |
+
+At first every form counted. 700 random shops then showed the old faults again: a synonym that had lost its last word, and a stop word that did not ask for its synonym. Both are left out now.
 
 A synonym's words pass the earlier filters a second time, which a stemmer that is not idempotent could spoil. In a query string with a minimum, two runs of words take their forms in step, and not in every combination.
 

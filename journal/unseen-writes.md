@@ -54,6 +54,8 @@ We suspected that raising the interval beside a stuck writer of 0.5.0 could hide
 | Keep the shortest interval until the log is read to its end | That reading also meets writes from just after the raise, which a healthy writer keeps for 30 s. Its copies would refuse for 19 s |
 | **The same, and ask the primary to publish what was read** | Chosen. Every release takes that request. A healthy writer clears the doubt at once, and a stuck one cannot |
 
+On two real nodes, with a primary of 0.5.0 that could store no pack, the replica used to answer without the write for all 18 s that we watched. Now it refuses after 8 to 10 s. With a healthy primary of 0.5.0 under load, health stayed green through the raise. That was one run of each.
+
 Writes of the first seconds after a raise may so become visible early, but only to the cost of one checkpoint, and only while the writer does not answer questions. A copy that starts after the raise never knew the old interval. That stays a known issue, which an interval in each record would end at level 3.
 
 ## What it costs

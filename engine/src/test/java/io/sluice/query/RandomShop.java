@@ -85,7 +85,9 @@ final class RandomShop {
     }
 
     Schema schema(List<String> indexed, List<String> searched) {
-        return Schema.of(settings(indexed, searched).put(Edition.SETTING, Edition.NEWEST.stored()), MAPPING);
+        // Only an older index may have shingles without unigrams after the synonyms of its documents.
+        Edition edition = indexed.contains("pairs") ? Edition.SINCE_0_4 : Edition.NEWEST;
+        return Schema.of(settings(indexed, searched).put(Edition.SETTING, edition.stored()), MAPPING);
     }
 
     static List<String> without(List<String> chain, String... steps) {

@@ -35,7 +35,7 @@ final class TangledSynonymsTest {
                 {"analysis": {"filter": {
                    "same": {"type": "synonym_graph", "synonyms": ["ny, big apple, new york, new york city", "tv, television set"]},
                    "plain": {"type": "synonym", "synonyms": ["ny, big apple, new york, new york city", "tv, television set"]},
-                   "brands": {"type": "synonym_graph", "synonyms": ["ytv, york tv"]},
+                   "brands": {"type": "synonym_graph", "synonyms": ["ytv, york tv", "tee, a shirt"]},
                    "places": {"type": "synonym_graph", "synonyms": ["東京都, 首都", "北京 => 北平"]},
                    "pairs": {"type": "shingle", "output_unigrams": false}},
                  "analyzer": {"default": {"tokenizer": "standard", "filter": ["%s"]},
@@ -95,6 +95,7 @@ final class TangledSynonymsTest {
     @CsvSource(delimiter = ';', textBlock = """
             same flatten_graph ; brands            ; ytv oak         ; oak new york tv ; oak new york cheap tv
             plain              ; brands stop       ; the ytv oak     ; oak new york tv ; new york tv
+            stop pairs         ; brands stop pairs ; red tee sale    ; red tee sale    ; red the shirt sale
             pairs              ; same pairs        ; old new york tv ; old ny tv       ; old ny lamp
             cjk_bigram         ; places cjk_bigram ; 首都 大学        ; 大学と東京都      ; 京都の大学
             cjk_bigram         ; places cjk_bigram ; 北京大学 tv      ; 北平大学 tv       ; 南京大学 tv

@@ -113,6 +113,11 @@ record Chain(
         return without(filter -> filter.kind() == Kind.SYNONYMS);
     }
 
+    Chain withoutJoining() {
+        return without(filter ->
+                filter.traits().contains(Trait.JOINS_WORDS) || filter.traits().contains(Trait.JOINS_CJK));
+    }
+
     Chain withoutTruncation() {
         return without(filter -> filter.traits().contains(Trait.TRUNCATES));
     }

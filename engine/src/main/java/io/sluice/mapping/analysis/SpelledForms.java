@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.apache.lucene.analysis.Analyzer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ public final class SpelledForms {
         if (!Trait.JOINS_SYNONYMS.isOf(analyzer)) return List.of();
         Chain chain = ((Chain.Built) analyzer).chain();
         Set<String> forms = Set.of(text);
+        boolean hasSynonyms = false;
         List<Filter> before = new ArrayList<>();
         for (Filter step : chain.filters()) {
             if (step.kind() != Kind.SYNONYMS) {
@@ -46,17 +48,20 @@ public final class SpelledForms {
             }
             Filter asGraph = TokenFilters.other(Objects.requireNonNull(step.onGraph()));
             try (Analyzer head = new Chain(chain.charFilters(), chain.tokenizer(), before, chain.traits())
-                    .then(asGraph)
-                    .toAnalyzer()) {
+                            .then(asGraph)
+                            .toAnalyzer();
+                    Analyzer words = chain.withoutSynonyms().withoutJoining().toAnalyzer()) {
                 Set<String> more = new LinkedHashSet<>();
                 for (String form : forms) {
-                    more.addAll(spelledOut(form, AnalyzedWord.of(head, form, meter)));
+                    List<AnalyzedWord> tokens = AnalyzedWord.of(head, form, meter);
+                    hasSynonyms |= tokens.stream().anyMatch(token -> WholeGraph.isSynonym(token.type()));
+                    more.addAll(spelledOut(form, tokens, part -> AnalyzedWord.of(words, part, meter)));
                     requireFew(more.size());
                 }
                 forms = more;
             }
         }
-        if (forms.equals(Set.of(text))) return List.of();
+        if (!hasSynonyms) return List.of();
         List<T> readings = new ArrayList<>();
         try (Analyzer plain = chain.withoutSynonyms().toAnalyzer()) {
             for (String form : forms) {
@@ -68,7 +73,14 @@ public final class SpelledForms {
         return readings;
     }
 
-    private static List<String> spelledOut(String text, List<AnalyzedWord> tokens) {
+    /** What filters leave of {@code t shirt} is no synonym of {@code tee}. */
+    private static boolean hasItsEnds(String synonym, List<AnalyzedWord> left) {
+        return left.stream().anyMatch(word -> word.start() == 0)
+                && left.stream().anyMatch(word -> word.end() == synonym.length());
+    }
+
+    private static List<String> spelledOut(
+            String text, List<AnalyzedWord> tokens, Function<String, List<AnalyzedWord>> wordsOf) {
         Map<Match, List<Edge>> synonyms = new LinkedHashMap<>();
         Set<Integer> ownNodes = new LinkedHashSet<>();
         int node = -1;
@@ -86,9 +98,12 @@ public final class SpelledForms {
             // The parts of a split word can all have that word's offsets.
             if (match.start() < done) continue;
             List<String> choices = new ArrayList<>();
-            if (ownNodes.contains(entry.getValue().getFirst().from()))
-                choices.add(text.substring(match.start(), match.end()));
-            for (String synonym : pathsOf(entry.getValue())) choices.add(fitted(synonym, text, match));
+            for (String synonym : pathsOf(entry.getValue()))
+                if (hasItsEnds(synonym, wordsOf.apply(synonym))) choices.add(fitted(synonym, text, match));
+            // A stop word that has a synonym asks for it.
+            String own = text.substring(match.start(), match.end());
+            if (ownNodes.contains(entry.getValue().getFirst().from())
+                    && (choices.isEmpty() || !wordsOf.apply(own).isEmpty())) choices.addFirst(own);
             requireFew((long) forms.size() * choices.size());
             String between = text.substring(done, match.start());
             forms = forms.stream()
