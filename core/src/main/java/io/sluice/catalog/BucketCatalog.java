@@ -1,5 +1,6 @@
 package io.sluice.catalog;
 
+import java.util.Optional;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Formats;
 import io.sluice.blob.BlobStore;
@@ -129,7 +130,12 @@ public final class BucketCatalog {
         throw new CorruptDataException(DefinitionObjects.key(indexUuid, id) + " is missing from the bucket");
     }
 
-    /** Applies a change exactly once. Those that wait on this node are stored together. For fibers only. */
+    /** For fibers only. */
+Optional<byte[]> attachment(long tag) {
+return Optional.ofNullable(patientRequests().get(Keys.attachment(tag))).map(BlobStore.Blob::bytes);
+}
+
+/** Applies a change exactly once. Those that wait on this node are stored together. For fibers only. */
     public void update(UnaryOperator<Catalog> change) {
         store(change, ChangeTerms.NONE);
     }

@@ -1,5 +1,6 @@
 package io.sluice.catalog;
 
+import java.util.stream.Collectors;
 import io.sluice.format.Keys;
 import io.sluice.format.Pin;
 import io.sluice.format.PinnedObjects;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Reads a catalog as {@link Pin}s: those that it stores as such, and its jobs, snapshots and loans, whichever format stored them. */
+/** Reads a catalog as {@link Pin}s: those that it stores as such, and its jobs, attachments, snapshots and loans, whichever format stored them. */
 public final class CatalogPins {
     private static final List<PinnedObjects> OF_EVERY_INDEX =
             List.of(new PinnedObjects.Under(Keys.SHARDS), new PinnedObjects.Under(Keys.CHAPTERS));
@@ -31,6 +32,8 @@ public final class CatalogPins {
                     Stream.concat(mayRead(job, catalog).stream(), definitions).toArray(PinnedObjects[]::new)));
         }
         pins.addAll(catalog.extensions().pins());
+Set<String> attached = catalog.extensions().attachments().stream().map(Attachment::key).collect(Collectors.toSet());
+if (!attached.isEmpty()) pins.add(Pin.of("attachments", new PinnedObjects.Exact(attached)));
         for (SnapshotEntry entry : holds.snapshots()) {
             if (entry.state() == SnapshotEntry.State.SUCCESS)
                 pins.add(Pin.of("snapshot/" + entry.uuid(), new PinnedObjects.OfSnapshot(entry.uuid())));

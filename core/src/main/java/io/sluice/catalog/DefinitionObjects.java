@@ -14,7 +14,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and uploads definitions, for one read or one change of the catalog. For fibers only. */
+/** Reads and uploads definitions and attachments, for one read or one change of the catalog. For fibers only. */
 final class DefinitionObjects {
     private static final int AT_ONCE = 32;
 
@@ -23,7 +23,11 @@ final class DefinitionObjects {
     /** A change that loses a race is tried again, and its uploads are good for as long as the fence stays. */
     private final Map<Draft, Definition> uploaded = new HashMap<>();
 
-    private record Draft(
+    private final Map<DraftAttachment, Attachment> attached = new HashMap<>();
+
+private record DraftAttachment(long fence, Attachment attachment) {}
+
+private record Draft(
             long fence, String indexUuid, Definition definition, int replicas, Definition.@Nullable Id previous) {}
 
     DefinitionObjects(Fibers fibers, Requests requests) {
@@ -64,9 +68,9 @@ final class DefinitionObjects {
         });
     }
 
-    /** The catalog with its new definitions in the bucket, and tagged. */
+    /** The catalog with its new definitions and attachments in the bucket, and tagged. */
     Catalog upload(Catalog changed, Catalog old) {
-        return replace(changed, definition -> !definition.isUploaded(), index -> {
+        return replace(withAttachmentsUploaded(changed), definition -> !definition.isUploaded(), index -> {
             IndexMetadata before = old.byUuid(index.uuid());
             Definition.Id previous = before == null || !before.definition().isUploaded()
                     ? null
@@ -83,7 +87,21 @@ final class DefinitionObjects {
         });
     }
 
-    private Catalog replace(Catalog catalog, Predicate<Definition> due, Function<IndexMetadata, Definition> request) {
+    private Catalog withAttachmentsUploaded(Catalog changed) {
+List<Attachment> all = new ArrayList<>(changed.extensions().attachments());
+all.replaceAll(attachment -> {
+byte[] object = attachment.object();
+if (object == null) return attachment;
+return attached.computeIfAbsent(new DraftAttachment(changed.fence(), attachment), _ -> {
+Attachment tagged = attachment.uploadedAs(fibers.random().nextLong(1, Long.MAX_VALUE));
+requests.putWhole(tagged.key(), BlobStore.Body.of(object));
+return tagged;
+});
+});
+return changed.with(changed.extensions().withAttachments(all));
+}
+
+private Catalog replace(Catalog catalog, Predicate<Definition> due, Function<IndexMetadata, Definition> request) {
         List<IndexMetadata> indices = catalog.indices().values().stream()
                 .filter(index -> due.test(index.definition()))
                 .toList();

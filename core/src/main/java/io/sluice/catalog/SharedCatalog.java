@@ -1,5 +1,6 @@
 package io.sluice.catalog;
 
+import java.util.Optional;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
@@ -233,6 +234,11 @@ public final class SharedCatalog implements CatalogService {
     public CompletableFuture<Definition> definition(String indexUuid, Definition.Id id) {
         return offFiber(() -> stored.definition(indexUuid, id));
     }
+
+@Override
+public CompletableFuture<Optional<byte[]>> attachment(long tag) {
+return offFiber(() -> stored.attachment(tag));
+}
 
     @Override
     public CompletableFuture<Change> update(UnaryOperator<Catalog> change) {

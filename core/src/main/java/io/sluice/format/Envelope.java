@@ -27,7 +27,8 @@ public enum Envelope {
     JOB('J'),
     JOB_PART('K'),
     ROLL('V'),
-    LOG_LENGTHS('W');
+    LOG_LENGTHS('W'),
+ATTACHMENT('A');
 
     private static final int HEADER_BYTES = 4;
     private static final int PACKING_LEVEL = 1;

@@ -59,7 +59,12 @@ public final class Keys {
         return DEFINITIONS + indexUuid + "/" + version + "-" + HexFormat.of().toHexDigits(tag);
     }
 
-    public static @Nullable DefinitionKey parseDefinitionKey(String key) {
+    /** It is named as the definition of an index that no catalog has, so that the same cleanup takes it once nothing pins it. */
+public static String attachment(long tag) {
+return definition("attached", 0, tag);
+}
+
+public static @Nullable DefinitionKey parseDefinitionKey(String key) {
         Matcher match = OF_DEFINITION.matcher(key);
         if (!match.matches()) return null;
         return new DefinitionKey(

@@ -1,5 +1,6 @@
 package io.sluice.tool.verify;
 
+import io.sluice.catalog.Attachment;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
@@ -81,7 +82,9 @@ final class BucketCheck {
         confirmAll("records for cleanup", cleanupRecords(catalog, withObjects, listed));
         Map<String, Consumer<Set<String>>> definitions = new LinkedHashMap<>();
         for (IndexMetadata index : indices) definitions.put(index.name(), _ -> checkDefinition(index.uuid()));
-        confirmAll("mappings", definitions);
+        for (Attachment each : catalog.extensions().attachments())
+definitions.put(each.kind() + " " + each.name(), _ -> checkAttachment(each));
+confirmAll("mappings", definitions);
         Map<String, Consumer<Set<String>>> snapshots = new LinkedHashMap<>();
         for (SnapshotEntry entry : catalog.holds().snapshots()) {
             if (entry.state() == SnapshotEntry.State.SUCCESS)
@@ -182,7 +185,13 @@ final class BucketCheck {
         }
     }
 
-    private void checkSnapshot(String uuid, Set<String> problems) {
+    private void checkAttachment(Attachment attachment) {
+if (!bucket.require(Keys.CATALOG, CatalogObject::decode).catalog().extensions().attachments().contains(attachment)) return;
+findings.referenced.add(attachment.key());
+var _ = bucket.require(attachment.key(), Attachment::contentOf);
+}
+
+private void checkSnapshot(String uuid, Set<String> problems) {
         if (!bucket.require(Keys.CATALOG, CatalogObject::decode)
                 .catalog()
                 .holds()
