@@ -1,14 +1,15 @@
 package io.sluice.catalog;
 
-import java.util.Arrays;
-import io.sluice.blob.BlobStore;
 import io.sluice.binary.CorruptDataException;
-import io.sluice.format.Envelope;
 import io.sluice.binary.Formats;
-import io.sluice.format.Keys;
-import org.jspecify.annotations.Nullable;
+import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
+import io.sluice.format.Envelope;
+import io.sluice.format.Keys;
 import io.sluice.schema.Tag;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Something of a user's that is too large for the catalog, such as a ranking model. The catalog names an immutable object, which is
  * uploaded and cleaned up as a definition is. So a tag means the same bytes on every node, for ever.
@@ -51,7 +52,8 @@ public record Attachment(
     /** With its object. For fibers only. */
     public Attachment readWhole(Requests requests) {
         BlobStore.Blob blob = requests.get(key());
-        if (blob == null) throw new CorruptDataException(key() + ", which holds [" + name + "], is missing from the bucket");
+        if (blob == null)
+            throw new CorruptDataException(key() + ", which holds [" + name + "], is missing from the bucket");
         var _ = Envelope.ATTACHMENT.unwrap(blob.bytes());
         return new Attachment(kind, name, tag, bytes, blob.bytes());
     }

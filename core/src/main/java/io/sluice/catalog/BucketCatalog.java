@@ -1,6 +1,5 @@
 package io.sluice.catalog;
 
-import java.util.Optional;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Formats;
 import io.sluice.blob.BlobStore;
@@ -15,6 +14,7 @@ import io.sluice.runtime.Moment;
 import io.sluice.runtime.Signal;
 import io.sluice.shard.Freshness;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -131,11 +131,11 @@ public final class BucketCatalog {
     }
 
     /** For fibers only. */
-Optional<byte[]> attachment(long tag) {
-return Optional.ofNullable(patientRequests().get(Keys.attachment(tag))).map(BlobStore.Blob::bytes);
-}
+    Optional<byte[]> attachment(long tag) {
+        return Optional.ofNullable(patientRequests().get(Keys.attachment(tag))).map(BlobStore.Blob::bytes);
+    }
 
-/** Applies a change exactly once. Those that wait on this node are stored together. For fibers only. */
+    /** Applies a change exactly once. Those that wait on this node are stored together. For fibers only. */
     public void update(UnaryOperator<Catalog> change) {
         store(change, ChangeTerms.NONE);
     }

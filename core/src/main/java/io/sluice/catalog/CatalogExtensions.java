@@ -1,14 +1,14 @@
 package io.sluice.catalog;
 
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Pin;
 import io.sluice.schema.Tag;
 import io.sluice.schema.UnknownFields;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parts that the catalog has from feature level 3 on, each a tagged field. They are stored with it, and sent whole to every node when
@@ -17,17 +17,19 @@ import java.util.stream.Stream;
  * @param pins those that are stored as such, at most one for each holder. {@link CatalogPins} adds the rest.
  */
 public record CatalogExtensions(
-        @Tag(value = 1, critical = true) List<Pin> pins, @Tag(value = 2, critical = true) List<Attachment> attachments, UnknownFields unknown) {
+        @Tag(value = 1, critical = true) List<Pin> pins,
+        @Tag(value = 2, critical = true) List<Attachment> attachments,
+        UnknownFields unknown) {
     public static final CatalogExtensions NONE = new CatalogExtensions(List.of(), List.of(), UnknownFields.NONE);
 
-private static final int MAX_ATTACHMENTS = 1_000;
+    private static final int MAX_ATTACHMENTS = 1_000;
 
-/** A snapshot holds them all, in one object. */
-private static final long MAX_ATTACHED_BYTES = 64 << 20;
+    /** A snapshot holds them all, in one object. */
+    private static final long MAX_ATTACHED_BYTES = 64 << 20;
 
     public CatalogExtensions {
         pins = List.copyOf(pins);
-attachments = List.copyOf(attachments);
+        attachments = List.copyOf(attachments);
     }
 
     /** It replaces any pin of the same holder. */
@@ -44,31 +46,33 @@ attachments = List.copyOf(attachments);
         return new CatalogExtensions(next.toList(), attachments, unknown);
     }
 
-public @Nullable Attachment attachment(String kind, String name) {
-for (Attachment each : attachments) {
-if (each.is(kind, name)) return each;
-}
-return null;
-}
+    public @Nullable Attachment attachment(String kind, String name) {
+        for (Attachment each : attachments) {
+            if (each.is(kind, name)) return each;
+        }
+        return null;
+    }
 
-/** Each takes the place of any of its kind and name. It throws a 400 if they are too many together. */
-public CatalogExtensions attaching(List<Attachment> added) {
-List<Attachment> all = new ArrayList<>(attachments);
-for (Attachment one : added) {
-all.removeIf(other -> other.is(one.kind(), one.name()));
-all.add(one);
-}
-if (all.size() > MAX_ATTACHMENTS || all.stream().mapToLong(Attachment::bytes).sum() > MAX_ATTACHED_BYTES)
-throw SluiceException.illegalArgument("a cluster may store " + MAX_ATTACHMENTS + " objects such as ranking models, with "
-+ (MAX_ATTACHED_BYTES >> 20) + " MB in all once compressed. Delete some");
-return withAttachments(all);
-}
+    /** Each takes the place of any of its kind and name. It throws a 400 if they are too many together. */
+    public CatalogExtensions attaching(List<Attachment> added) {
+        List<Attachment> all = new ArrayList<>(attachments);
+        for (Attachment one : added) {
+            all.removeIf(other -> other.is(one.kind(), one.name()));
+            all.add(one);
+        }
+        if (all.size() > MAX_ATTACHMENTS
+                || all.stream().mapToLong(Attachment::bytes).sum() > MAX_ATTACHED_BYTES)
+            throw SluiceException.illegalArgument(
+                    "a cluster may store " + MAX_ATTACHMENTS + " objects such as ranking models, with "
+                            + (MAX_ATTACHED_BYTES >> 20) + " MB in all once compressed. Delete some");
+        return withAttachments(all);
+    }
 
-public CatalogExtensions detaching(Predicate<Attachment> unwanted) {
-return withAttachments(attachments.stream().filter(unwanted.negate()).toList());
-}
+    public CatalogExtensions detaching(Predicate<Attachment> unwanted) {
+        return withAttachments(attachments.stream().filter(unwanted.negate()).toList());
+    }
 
-CatalogExtensions withAttachments(List<Attachment> next) {
-return new CatalogExtensions(pins, next, unknown);
-}
+    CatalogExtensions withAttachments(List<Attachment> next) {
+        return new CatalogExtensions(pins, next, unknown);
+    }
 }

@@ -1,6 +1,5 @@
 package io.sluice.catalog;
 
-import java.util.stream.Collectors;
 import io.sluice.format.Keys;
 import io.sluice.format.Pin;
 import io.sluice.format.PinnedObjects;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads a catalog as {@link Pin}s: those that it stores as such, and its jobs, attachments, snapshots and loans, whichever format stored them. */
@@ -32,8 +32,9 @@ public final class CatalogPins {
                     Stream.concat(mayRead(job, catalog).stream(), definitions).toArray(PinnedObjects[]::new)));
         }
         pins.addAll(catalog.extensions().pins());
-Set<String> attached = catalog.extensions().attachments().stream().map(Attachment::key).collect(Collectors.toSet());
-if (!attached.isEmpty()) pins.add(Pin.of("attachments", new PinnedObjects.Exact(attached)));
+        Set<String> attached =
+                catalog.extensions().attachments().stream().map(Attachment::key).collect(Collectors.toSet());
+        if (!attached.isEmpty()) pins.add(Pin.of("attachments", new PinnedObjects.Exact(attached)));
         for (SnapshotEntry entry : holds.snapshots()) {
             if (entry.state() == SnapshotEntry.State.SUCCESS)
                 pins.add(Pin.of("snapshot/" + entry.uuid(), new PinnedObjects.OfSnapshot(entry.uuid())));

@@ -1,10 +1,10 @@
 package io.sluice.catalog;
 
-import java.util.Optional;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.SafetyTimes;
 import io.sluice.shard.Freshness;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -47,14 +47,16 @@ public interface CatalogService {
     /** Reads any definition of the index that a log may still name. */
     CompletableFuture<Definition> definition(String indexUuid, Definition.Id id);
 
-/**
- * Reads the object of an {@link Attachment}. There may be none once the catalog has not named it for a while. This default suits a
- * catalog in memory, which uploads nothing.
- */
-default CompletableFuture<Optional<byte[]>> attachment(long tag) {
-return CompletableFuture.completedFuture(current().extensions().attachments().stream()
-.filter(each -> each.tag() == tag).findAny().map(Attachment::object));
-}
+    /**
+     * Reads the object of an {@link Attachment}. There may be none once the catalog has not named it for a while. This default suits a
+     * catalog in memory, which uploads nothing.
+     */
+    default CompletableFuture<Optional<byte[]>> attachment(long tag) {
+        return CompletableFuture.completedFuture(current().extensions().attachments().stream()
+                .filter(each -> each.tag() == tag)
+                .findAny()
+                .map(Attachment::object));
+    }
 
     /**
      * Applies a change to the latest catalog exactly once, and tells the other nodes. The function may run several

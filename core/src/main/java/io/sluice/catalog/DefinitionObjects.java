@@ -25,9 +25,9 @@ final class DefinitionObjects {
 
     private final Map<DraftAttachment, Attachment> attached = new HashMap<>();
 
-private record DraftAttachment(long fence, Attachment attachment) {}
+    private record DraftAttachment(long fence, Attachment attachment) {}
 
-private record Draft(
+    private record Draft(
             long fence, String indexUuid, Definition definition, int replicas, Definition.@Nullable Id previous) {}
 
     DefinitionObjects(Fibers fibers, Requests requests) {
@@ -88,20 +88,20 @@ private record Draft(
     }
 
     private Catalog withAttachmentsUploaded(Catalog changed) {
-List<Attachment> all = new ArrayList<>(changed.extensions().attachments());
-all.replaceAll(attachment -> {
-byte[] object = attachment.object();
-if (object == null) return attachment;
-return attached.computeIfAbsent(new DraftAttachment(changed.fence(), attachment), _ -> {
-Attachment tagged = attachment.uploadedAs(fibers.random().nextLong(1, Long.MAX_VALUE));
-requests.putWhole(tagged.key(), BlobStore.Body.of(object));
-return tagged;
-});
-});
-return changed.with(changed.extensions().withAttachments(all));
-}
+        List<Attachment> all = new ArrayList<>(changed.extensions().attachments());
+        all.replaceAll(attachment -> {
+            byte[] object = attachment.object();
+            if (object == null) return attachment;
+            return attached.computeIfAbsent(new DraftAttachment(changed.fence(), attachment), _ -> {
+                Attachment tagged = attachment.uploadedAs(fibers.random().nextLong(1, Long.MAX_VALUE));
+                requests.putWhole(tagged.key(), BlobStore.Body.of(object));
+                return tagged;
+            });
+        });
+        return changed.with(changed.extensions().withAttachments(all));
+    }
 
-private Catalog replace(Catalog catalog, Predicate<Definition> due, Function<IndexMetadata, Definition> request) {
+    private Catalog replace(Catalog catalog, Predicate<Definition> due, Function<IndexMetadata, Definition> request) {
         List<IndexMetadata> indices = catalog.indices().values().stream()
                 .filter(index -> due.test(index.definition()))
                 .toList();

@@ -1,20 +1,28 @@
 package io.sluice.catalog;
 
-import java.util.List;
 import io.sluice.blob.Requests;
 import io.sluice.schema.Tag;
+import java.util.List;
+
 /** What users keep in the catalog beside their indices, as a snapshot holds it. */
-public record GlobalState(StoredScripts scripts, StoredTemplates templates, @Tag(value = 1, critical = true) List<Attachment> attachments) {
+public record GlobalState(
+        StoredScripts scripts,
+        StoredTemplates templates,
+        @Tag(value = 1, critical = true) List<Attachment> attachments) {
     public static final GlobalState NONE = new GlobalState(StoredScripts.NONE, StoredTemplates.NONE, List.of());
 
     public static GlobalState of(Catalog catalog) {
-        return new GlobalState(catalog.scripts(), catalog.templates(), catalog.extensions().attachments());
-}
+        return new GlobalState(
+                catalog.scripts(), catalog.templates(), catalog.extensions().attachments());
+    }
 
-/** With the objects of its attachments. For fibers only. */
-public GlobalState readWhole(Requests requests) {
-return new GlobalState(scripts, templates, attachments.stream().map(each -> each.readWhole(requests)).toList());
-}
+    /** With the objects of its attachments. For fibers only. */
+    public GlobalState readWhole(Requests requests) {
+        return new GlobalState(
+                scripts,
+                templates,
+                attachments.stream().map(each -> each.readWhole(requests)).toList());
+    }
 
     public boolean isEmpty() {
         return equals(NONE);
@@ -23,6 +31,7 @@ return new GlobalState(scripts, templates, attachments.stream().map(each -> each
     /** Each takes the place of any of its name, and the others stay. It throws a 400 if they are too many together. */
     public Catalog addTo(Catalog catalog) {
         return catalog.with(catalog.scripts().withAll(scripts.sources()))
-                .with(catalog.templates().withAll(templates.bodies())).with(catalog.extensions().attaching(attachments));
+                .with(catalog.templates().withAll(templates.bodies()))
+                .with(catalog.extensions().attaching(attachments));
     }
 }

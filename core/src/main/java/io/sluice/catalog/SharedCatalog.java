@@ -1,6 +1,5 @@
 package io.sluice.catalog;
 
-import java.util.Optional;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -235,10 +235,10 @@ public final class SharedCatalog implements CatalogService {
         return offFiber(() -> stored.definition(indexUuid, id));
     }
 
-@Override
-public CompletableFuture<Optional<byte[]>> attachment(long tag) {
-return offFiber(() -> stored.attachment(tag));
-}
+    @Override
+    public CompletableFuture<Optional<byte[]>> attachment(long tag) {
+        return offFiber(() -> stored.attachment(tag));
+    }
 
     @Override
     public CompletableFuture<Change> update(UnaryOperator<Catalog> change) {

@@ -28,7 +28,7 @@ public enum Envelope {
     JOB_PART('K'),
     ROLL('V'),
     LOG_LENGTHS('W'),
-ATTACHMENT('A');
+    ATTACHMENT('A');
 
     private static final int HEADER_BYTES = 4;
     private static final int PACKING_LEVEL = 1;

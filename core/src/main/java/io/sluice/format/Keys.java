@@ -60,11 +60,11 @@ public final class Keys {
     }
 
     /** It is named as the definition of an index that no catalog has, so that the same cleanup takes it once nothing pins it. */
-public static String attachment(long tag) {
-return definition("attached", 0, tag);
-}
+    public static String attachment(long tag) {
+        return definition("attached", 0, tag);
+    }
 
-public static @Nullable DefinitionKey parseDefinitionKey(String key) {
+    public static @Nullable DefinitionKey parseDefinitionKey(String key) {
         Matcher match = OF_DEFINITION.matcher(key);
         if (!match.matches()) return null;
         return new DefinitionKey(

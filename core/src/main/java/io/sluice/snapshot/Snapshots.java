@@ -146,7 +146,8 @@ public final class Snapshots {
                         Objects.requireNonNull(pinned.get(index.uuid()))))
                 .toList();
         GlobalState global = GlobalState.of(latest);
-        SnapshotContent content = new SnapshotContent(held, withGlobalState || global.isEmpty() ? global.readWhole(requestsFor(job)) : null);
+        SnapshotContent content = new SnapshotContent(
+                held, withGlobalState || global.isEmpty() ? global.readWhole(requestsFor(job)) : null);
         requestsFor(job).putWhole(Keys.snapshot(job.id()), BlobStore.Body.of(fibers.call(content::encode)));
         PinList.store(fibers, requestsFor(job), job.id(), content);
     }

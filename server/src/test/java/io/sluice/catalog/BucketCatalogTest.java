@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.UnaryOperator;
@@ -510,6 +511,46 @@ final class BucketCatalogTest {
             assertThat(objects.objects().keySet().stream().filter(key -> key.startsWith(Keys.DEFINITIONS)))
                     .as("seed %d", seed)
                     .hasSameSizeAs(read(world, objects).indices().values());
+        }
+    }
+
+    @Test
+    @AtFeatureLevel(3)
+    void cleanupTakesReplacedAttachmentsAndNeverOneThatIsNamed() {
+        for (int seed = 0; seed < 20; seed++) {
+            World world = new World(seed);
+            objects.objects().clear();
+            faults.rate = 0.05;
+            List<SharedCatalog> nodes = List.of(share(world, "a", List.of()), share(world, "b", List.of()));
+            SimFibers fibers = new SimFibers(world);
+            SimStore store = new SimStore(world, objects, fibers, faults);
+            DefinitionCleanup cleanup = new DefinitionCleanup(
+                    fibers, new Bucket(fibers, _ -> store, Bucket.PART_BYTES), share(world, "c", List.of()));
+            fibers.start(() -> {
+                while (true) cleanup.sweep();
+            });
+            for (byte round = 0; round < 10; round++) {
+                List<Attachment> added =
+                        List.of(Attachment.of("model", "m" + round / 2, new byte[] {(byte) (round / 2)}));
+                for (SharedCatalog node : nodes)
+                    node.update(old -> old.with(old.extensions().attaching(added)));
+                world.runFor(2_000);
+            }
+            faults.rate = 0;
+            world.runFor(120_000);
+
+            List<Attachment> named = read(world, objects).extensions().attachments();
+            assertThat(objects.objects().keySet().stream().filter(key -> key.startsWith(Keys.DEFINITIONS)))
+                    .as("seed %d", seed)
+                    .hasSize(5)
+                    .containsExactlyInAnyOrderElementsOf(
+                            named.stream().map(Attachment::key).toList());
+            for (Attachment each : named) {
+                CompletableFuture<Optional<byte[]>> object = nodes.getFirst().attachment(each.tag());
+                assertThat(world.runUntil(object::isDone, 60_000)).isTrue();
+                assertThat("m" + Attachment.contentOf(object.join().orElseThrow())[0])
+                        .isEqualTo(each.name());
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 package io.sluice.tool.verify;
 
-import io.sluice.catalog.Attachment;
 import io.sluice.binary.CorruptDataException;
+import io.sluice.catalog.Attachment;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.Definition;
@@ -83,8 +83,8 @@ final class BucketCheck {
         Map<String, Consumer<Set<String>>> definitions = new LinkedHashMap<>();
         for (IndexMetadata index : indices) definitions.put(index.name(), _ -> checkDefinition(index.uuid()));
         for (Attachment each : catalog.extensions().attachments())
-definitions.put(each.kind() + " " + each.name(), _ -> checkAttachment(each));
-confirmAll("mappings", definitions);
+            definitions.put(each.kind() + " " + each.name(), _ -> checkAttachment(each));
+        confirmAll("mappings", definitions);
         Map<String, Consumer<Set<String>>> snapshots = new LinkedHashMap<>();
         for (SnapshotEntry entry : catalog.holds().snapshots()) {
             if (entry.state() == SnapshotEntry.State.SUCCESS)
@@ -186,12 +186,16 @@ confirmAll("mappings", definitions);
     }
 
     private void checkAttachment(Attachment attachment) {
-if (!bucket.require(Keys.CATALOG, CatalogObject::decode).catalog().extensions().attachments().contains(attachment)) return;
-findings.referenced.add(attachment.key());
-var _ = bucket.require(attachment.key(), Attachment::contentOf);
-}
+        if (!bucket.require(Keys.CATALOG, CatalogObject::decode)
+                .catalog()
+                .extensions()
+                .attachments()
+                .contains(attachment)) return;
+        findings.referenced.add(attachment.key());
+        var _ = bucket.require(attachment.key(), Attachment::contentOf);
+    }
 
-private void checkSnapshot(String uuid, Set<String> problems) {
+    private void checkSnapshot(String uuid, Set<String> problems) {
         if (!bucket.require(Keys.CATALOG, CatalogObject::decode)
                 .catalog()
                 .holds()

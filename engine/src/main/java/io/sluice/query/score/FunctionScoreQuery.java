@@ -1,9 +1,11 @@
 package io.sluice.query.score;
 
-import io.sluice.script.batch.Expression;
+import io.sluice.script.batch.BatchProgram;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -26,12 +28,25 @@ public final class FunctionScoreQuery extends Query {
     private final float minScore;
     private final boolean boostsLast;
 
+    /** Made when a shard first needs it, and shared with the same functions on other queries. */
+    private final AtomicReference<@Nullable Optional<BatchProgram>> program;
+
     public FunctionScoreQuery(Query query, Scoring scoring, float minScore) {
         this(query, scoring, minScore, false);
     }
 
     /** @param boostsLast whether a boost around it multiplies its final score */
     public FunctionScoreQuery(Query query, Scoring scoring, float minScore, boolean boostsLast) {
+        this(query, scoring, minScore, boostsLast, new AtomicReference<>());
+    }
+
+    private FunctionScoreQuery(
+            Query query,
+            Scoring scoring,
+            float minScore,
+            boolean boostsLast,
+            AtomicReference<@Nullable Optional<BatchProgram>> program) {
+        this.program = program;
         this.boostsLast = boostsLast;
         this.query = query;
         this.scoring = scoring;
@@ -87,7 +102,7 @@ public final class FunctionScoreQuery extends Query {
 
     /** The same functions on another query. */
     public FunctionScoreQuery on(Query other) {
-        return new FunctionScoreQuery(other, scoring, minScore, boostsLast);
+        return new FunctionScoreQuery(other, scoring, minScore, boostsLast, program);
     }
 
     /** Those that say where a function applies. */
@@ -110,8 +125,10 @@ public final class FunctionScoreQuery extends Query {
     }
 
     /** Its final score from that of its query. Null if it must be computed for one document at a time. */
-    public @Nullable Expression inBatches() {
-        return scoring.inBatches();
+    public @Nullable BatchProgram newProgram() {
+        Optional<BatchProgram> made = program.updateAndGet(known ->
+                known != null ? known : Optional.ofNullable(scoring.inBatches()).map(BatchProgram::of));
+        return Objects.requireNonNull(made).map(BatchProgram::copy).orElse(null);
     }
 
     /** Whether the most that its functions give is far above what nearly all documents get, so that skipping by it saves little. */

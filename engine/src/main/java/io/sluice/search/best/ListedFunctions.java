@@ -3,7 +3,6 @@ package io.sluice.search.best;
 import io.sluice.query.score.FunctionScoreQuery;
 import io.sluice.query.score.Rescoring;
 import io.sluice.script.batch.BatchProgram;
-import io.sluice.script.batch.Expression;
 import io.sluice.search.match.Conditions;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,10 +25,10 @@ final class ListedFunctions {
     private double[] atZero = {};
 
     ListedFunctions(FunctionScoreQuery query, Conditions shard) throws IOException {
-        Expression expression = query.inBatches();
+
         this.query = query;
         this.shard = shard;
-        this.program = expression == null ? null : BatchProgram.of(expression);
+        this.program = query.newProgram();
         this.inputs = program == null ? null : new BatchInputs(program, shard);
     }
 

@@ -1,6 +1,7 @@
 package io.sluice.search.lucene;
 
 import io.sluice.query.clause.FurtherReading;
+import io.sluice.query.score.FunctionScoreQuery;
 import io.sluice.search.best.BestKeywords;
 import io.sluice.search.best.ListScorer;
 import io.sluice.search.best.RandomAccessFilter;
@@ -83,8 +84,9 @@ final class Planner {
         Conjunction query = search.query();
         Use use = search.isInDocOrder() ? Use.FIRST_FEW : Use.RANKING;
         if (search.group().all(shard -> listsHits(shard, query, use)))
-            return search.isCollapsed() ? Hits.LUCENE : Hits.MATCH_LIST;
-        boolean mayScan = use == Use.RANKING && !search.isCollapsed() && search.allows(Hits.PRUNED_SCAN);
+            return abandoned.contains(Hits.MATCH_LIST) ? Hits.LUCENE : Hits.MATCH_LIST;
+        if (abandoned.contains(Hits.PRUNED_SCAN)) return Hits.LUCENE;
+        boolean mayScan = use == Use.RANKING && search.allows(Hits.PRUNED_SCAN);
         if (mayScan && scanIsBest(search)) return Hits.PRUNED_SCAN;
         Hits skipping = skipping(search, search.isCollapsed() ? 0 : countLimit);
         if (skipping != Hits.LUCENE && search.allows(skipping) && !abandoned.contains(skipping)) return skipping;
@@ -125,12 +127,19 @@ final class Planner {
         };
     }
 
-    /** Nothing can skip by a key that is computed. And where notes lead a scan, it skips most matches for less than the others do. */
+    /** Nothing can skip by a key that is computed, and little by functions with a loose bound. And where notes lead a scan, it skips most matches for less than the others do. */
     private static boolean scanIsBest(HitSearch search) throws IOException {
         FirstKey key = FirstKey.of(search.order().getSort()[0], search.group());
         if (key == null) return false;
+        if (key instanceof FirstKey.Score && hasLooseBound(search.query())) return true;
         return key.isComputed()
                 || search.group().all(shard -> isLedByNotes(shard, search.query()) || ranksASet(shard, search.query()));
+    }
+
+    private static boolean hasLooseBound(Conjunction query) {
+        return query.scored instanceof FunctionScoreQuery rescored
+                && rescored.keepsEveryMatch()
+                && rescored.hasLooseBound();
     }
 
     /** The other strategies would have Lucene unite a set's documents again, each time that they open it. */

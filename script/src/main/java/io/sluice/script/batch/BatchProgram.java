@@ -2,8 +2,8 @@ package io.sluice.script.batch;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +23,12 @@ public final class BatchProgram {
         private final Object label;
         private final List<Register> operands;
         private final boolean needsScore;
+        private final int place;
         private int uses;
         private double[] lanes = EMPTY;
 
-        private Register(Object label, List<Register> operands) {
+        private Register(int place, Object label, List<Register> operands) {
+            this.place = place;
             boolean needs = label.equals(Expression.SCORE.label);
             for (Register operand : operands) {
                 needs |= operand.needsScore;
@@ -45,6 +47,16 @@ public final class BatchProgram {
         /** They may be others after {@link #reserve}. */
         public double[] lanes() {
             return lanes;
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return this == other;
+        }
+
+        @Override
+        public int hashCode() {
+            return place;
         }
 
         private void compute(int size) {
@@ -71,7 +83,7 @@ public final class BatchProgram {
     private record Key(Object label, List<Register> operands) {}
 
     /** Each comes after its operands. */
-    private final List<Register> all = new ArrayList<>();
+    private final List<Register> all;
 
     private final List<Register> inputs = new ArrayList<>();
     private final List<Register> beforeScore = new ArrayList<>();
@@ -85,11 +97,11 @@ public final class BatchProgram {
     private boolean monotone = true;
     private int capacity;
 
-    private BatchProgram(Expression expression) {
-        Map<Key, Register> equal = new HashMap<>();
-        IdentityHashMap<Expression, Register> seen = new IdentityHashMap<>();
-        this.score = registerOf(Expression.SCORE, seen, equal);
-        this.result = registerOf(expression, seen, equal);
+    /** The first register is the score's. */
+    private BatchProgram(List<Register> registers, int resultPlace) {
+        this.all = registers;
+        this.score = all.getFirst();
+        this.result = all.get(resultPlace);
         for (Register register : all) {
             if (register.label instanceof Operation) (register.needsScore ? afterScore : beforeScore).add(register);
             else if (!(register.label instanceof Double) && !register.needsScore) inputs.add(register);
@@ -101,22 +113,35 @@ public final class BatchProgram {
 
     /** Null if it is too large. */
     public static @Nullable BatchProgram of(Expression expression) {
-        BatchProgram program = expression.depth > MAX_REGISTERS ? null : new BatchProgram(expression);
-        return program == null || program.all.size() > MAX_REGISTERS ? null : program;
+        if (expression.depth > MAX_REGISTERS) return null;
+        Map<Key, Register> equal = new LinkedHashMap<>();
+        IdentityHashMap<Expression, Register> seen = new IdentityHashMap<>();
+        registerOf(Expression.SCORE, seen, equal);
+        int result = registerOf(expression, seen, equal).place;
+        return equal.size() > MAX_REGISTERS ? null : new BatchProgram(List.copyOf(equal.values()), result);
     }
 
-    private Register registerOf(
+    private static Register registerOf(
             Expression expression, IdentityHashMap<Expression, Register> seen, Map<Key, Register> equal) {
         Register known = seen.get(expression);
         if (known != null) return known;
         List<Register> operands = new ArrayList<>(expression.operands.size());
         for (Expression operand : expression.operands) operands.add(registerOf(operand, seen, equal));
-        Register register = equal.computeIfAbsent(new Key(expression.label, operands), _ -> {
-            all.add(new Register(expression.label, operands));
-            return all.getLast();
-        });
+        Register register = equal.computeIfAbsent(
+                new Key(expression.label, operands), _ -> new Register(equal.size(), expression.label, operands));
         seen.put(expression, register);
         return register;
+    }
+
+    /** One with lanes of its own, which is far quicker than making it anew. Any thread may call it. */
+    public BatchProgram copy() {
+        List<Register> copies = new ArrayList<>(all.size());
+        for (Register register : all) {
+            List<Register> operands = new ArrayList<>(register.operands.size());
+            for (Register operand : register.operands) operands.add(copies.get(operand.place));
+            copies.add(new Register(register.place, register.label, operands));
+        }
+        return new BatchProgram(copies, result.place);
     }
 
     private void carry(Register register) {
