@@ -24,5 +24,5 @@ find_java_of_a_node() {
   # shellcheck disable=SC2034 # It is the caller's.
   java=("$JAVA_HOME/bin/java" "-Xmx${SLUICE_HEAP:-6g}" "${collector[@]}" "${compiler[@]}"
     -XX:+UseCompactObjectHeaders --add-modules jdk.incubator.vector --enable-native-access=ALL-UNNAMED
-    --sun-misc-unsafe-memory-access=allow -XX:-EstimateArgEscape ${extra[@]+"${extra[@]}"})
+    --sun-misc-unsafe-memory-access=allow -XX:-EstimateArgEscape -XX:+ExplicitGCInvokesConcurrent ${extra[@]+"${extra[@]}"})
 }

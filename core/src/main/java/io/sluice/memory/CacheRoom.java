@@ -27,7 +27,16 @@ final class CacheRoom {
     /** A cache forgets how to tune itself whenever its size changes, so sizes have only this many significant bits. */
     private static final int LEVEL_BITS = 5;
 
-    private final List<HeapCache<?, ?>> caches = new CopyOnWriteArrayList<>();
+    interface Member {
+        long usedBytes();
+
+        /** It may then hold so much at most. */
+        void keepWithin(long level);
+
+        MemoryLedger.Balance balance();
+    }
+
+    private final List<Member> caches = new CopyOnWriteArrayList<>();
     private final AtomicReference<@Nullable CountDownLatch> notYetBegun = new AtomicReference<>();
     private final LongSupplier room;
     private final Executor divider;
@@ -37,19 +46,19 @@ final class CacheRoom {
     private volatile long dividedBytes;
     private volatile long cachedBytes;
 
-    CacheRoom(long heapBytes, LongSupplier room, Executor divider) {
+    CacheRoom(long wholeBytes, LongSupplier room, Executor divider) {
         this.room = room;
         this.divider = divider;
-        this.stepBytes = Math.max(1, heapBytes / 128);
-        this.dangerBytes = Math.max(1, heapBytes / 16);
+        this.stepBytes = Math.max(1, wholeBytes / 128);
+        this.dangerBytes = Math.max(1, wholeBytes / 16);
     }
 
-    void add(HeapCache<?, ?> cache) {
+    void add(Member cache) {
         caches.add(cache);
         divideSoon();
     }
 
-    Stream<HeapCache<?, ?>> caches() {
+    Stream<Member> caches() {
         return caches.stream();
     }
 
@@ -100,10 +109,10 @@ final class CacheRoom {
 
     private synchronized void divide() {
         long roomBytes = room.getAsLong();
-        long[] sizes = caches.stream().mapToLong(HeapCache::usedBytes).toArray();
+        long[] sizes = caches.stream().mapToLong(Member::usedBytes).toArray();
         cachedBytes = Arrays.stream(sizes).sum();
         long level = rounded(level(sizes, roomBytes));
-        for (HeapCache<?, ?> cache : caches) cache.keepWithin(level);
+        for (Member cache : caches) cache.keepWithin(level);
         cachedBytes = Arrays.stream(sizes).map(size -> Math.min(size, level)).sum();
         dividedBytes = roomBytes;
         // A change since the room was read may have been judged against the division before this one.
@@ -123,7 +132,7 @@ final class CacheRoom {
         return left;
     }
 
-    private static long rounded(long bytes) {
+    static long rounded(long bytes) {
         int dropped = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(bytes) - LEVEL_BITS);
         return bytes >> dropped << dropped;
     }

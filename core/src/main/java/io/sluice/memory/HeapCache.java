@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * A cache in a {@link MemoryLedger}, which shrinks before any account is refused. So whoever uses it must manage without any entry,
  * even one that was just put. Reading costs what it does in Caffeine. Thread-safe.
  */
-public final class HeapCache<K, V> {
+public final class HeapCache<K, V> implements CacheRoom.Member {
     private final MemoryLedger ledger;
-    private final Account building;
+
     private final String name;
     private final long limitBytes;
     private final long stepBytes;
@@ -31,13 +31,12 @@ public final class HeapCache<K, V> {
 
     HeapCache(
             MemoryLedger ledger,
-            Account building,
             String name,
             long limitBytes,
             Caffeine<? super K, ? super V> options,
             ToLongBiFunction<K, V> bytes) {
         this.ledger = ledger;
-        this.building = building;
+
         this.name = name;
         this.limitBytes = limitBytes;
         this.allowedBytes = limitBytes;
@@ -88,11 +87,7 @@ public final class HeapCache<K, V> {
 
     /** For a large value, which would otherwise count only once it is put. Null if the node has no room for a cache to grow so. */
     public @Nullable Room roomToBuild(long bytes) {
-        if (bytes > ledger.roomForCaches() || !building.tryTake(bytes)) return null;
-        return () -> {
-            building.release(bytes);
-            ledger.cacheRoom().catchUp();
-        };
+        return ledger.roomToBuild(bytes);
     }
 
     /** The most that it holds on an otherwise idle node. */
@@ -100,6 +95,7 @@ public final class HeapCache<K, V> {
         return limitBytes;
     }
 
+    @Override
     public long usedBytes() {
         return eviction.weightedSize().orElseThrow();
     }
@@ -110,7 +106,8 @@ public final class HeapCache<K, V> {
         ledger.cacheRoom().divideSoon();
     }
 
-    void keepWithin(long level) {
+    @Override
+    public void keepWithin(long level) {
         long allowed = Math.min(limitBytes, level);
         if (allowed != allowedBytes) eviction.setMaximum(allowed);
         allowedBytes = allowed;
@@ -120,7 +117,8 @@ public final class HeapCache<K, V> {
         return name;
     }
 
-    MemoryLedger.Balance balance() {
+    @Override
+    public MemoryLedger.Balance balance() {
         return new MemoryLedger.Balance(name, usedBytes(), limitBytes, 0);
     }
 }

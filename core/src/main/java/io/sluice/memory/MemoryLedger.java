@@ -1,16 +1,19 @@
 package io.sluice.memory;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.RemovalCause;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that one node keeps in its heap, as named accounts under one root. An {@link Account} holds what its owner cannot let go at
@@ -22,6 +25,8 @@ import java.util.stream.Stream;
  *   <li>Accounts are refused at 12/16. By then the caches are empty.
  *   <li>What keeps a shard available goes on to 14/16. The rest is for the program itself and its collector.
  * </ul>
+ *
+ * <p>The caches' large arrays are in its {@link OffHeapMemory}, and count toward no line.
  *
  * <p>The root keeps no total, so accounts share no lock and no counter. Thread-safe.
  */
@@ -41,16 +46,23 @@ public final class MemoryLedger {
 
     private final long heapBytes;
     private final CacheRoom cacheRoom;
+    private final OffHeapMemory offHeap;
     private volatile Account[] accounts = {};
     private final MemoryBudget requests;
     private final List<Supplier<Balance>> outside = new CopyOnWriteArrayList<>();
 
+    /** Its caches have as much room outside the heap as in it. */
     public MemoryLedger(long heapBytes) {
         this(heapBytes, CacheRoom.OWN_THREAD);
     }
 
     /** The divider resizes the caches, which a test may have done at once. */
     public MemoryLedger(long heapBytes, Executor divider) {
+        this(heapBytes, heapBytes / 6 * 5, divider);
+    }
+
+    public MemoryLedger(long heapBytes, long offHeapBytes, Executor divider) {
+        this.offHeap = new OffHeapMemory(offHeapBytes, divider);
         this.heapBytes = heapBytes;
         this.cacheRoom = new CacheRoom(heapBytes, this::roomForCaches, divider);
         this.requests = new MemoryBudget(this, account(REQUESTS, requestBytesOf(heapBytes)));
@@ -63,11 +75,16 @@ public final class MemoryLedger {
 
     /** A new one, as large as this process's heap. A node makes one, and hands it to its parts. */
     public static MemoryLedger forWholeHeap() {
-        return new MemoryLedger(Runtime.getRuntime().maxMemory());
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        return new MemoryLedger(heapBytes, MachineMemory.beside(heapBytes).forBlocks(), CacheRoom.OWN_THREAD);
     }
 
     public long heapBytes() {
         return heapBytes;
+    }
+
+    public OffHeapMemory offHeap() {
+        return offHeap;
     }
 
     public MemoryBudget requests() {
@@ -104,10 +121,39 @@ public final class MemoryLedger {
     public <K, V> HeapCache<K, V> cache(
             String name, long limitBytes, Caffeine<? super K, ? super V> options, ToLongBiFunction<K, V> bytes) {
         long limit = Math.min(limitBytes, line(CACHES_SIXTEENTHS));
-        HeapCache<K, V> cache = new HeapCache<>(
-                this, account("caches.building", heapBytes / 4), "caches." + name, limit, options, bytes);
-        cacheRoom.add(cache);
+        HeapCache<K, V> cache = new HeapCache<>(this, "caches." + name, limit, options, bytes);
+        add(cache);
         return cache;
+    }
+
+    /** A cache of values that hold blocks. It may take all the room that caches have outside the heap. */
+    public <K, V extends OffHeapCache.Value> OffHeapCache<K, V> offHeapCache(
+            String name, long heapLimitBytes, BiConsumer<V, RemovalCause> onRemoved) {
+        OffHeapCache<K, V> cache =
+                new OffHeapCache<>(this, name, Math.min(heapLimitBytes, line(CACHES_SIXTEENTHS)), onRemoved);
+        if (offHeap.cacheRoom().caches().findAny().isEmpty()) report(offHeap::slack);
+        add(cache.inHeap);
+        offHeap.cacheRoom().add(cache.offHeap);
+        return cache;
+    }
+
+    private void add(CacheRoom.Member cache) {
+        // So that reports have it before it is first used.
+        building();
+        cacheRoom.add(cache);
+    }
+
+    private Account building() {
+        return account("caches.building", heapBytes / 4);
+    }
+
+    HeapCache.@Nullable Room roomToBuild(long bytes) {
+        Account building = building();
+        if (bytes > roomForCaches() || !building.tryTake(bytes)) return null;
+        return () -> {
+            building.release(bytes);
+            cacheRoom.catchUp();
+        };
     }
 
     /** Memory outside the heap, which has a limit of its own. It is reported with the rest, and counts toward no line. */
@@ -118,7 +164,7 @@ public final class MemoryLedger {
     /** The root, with the caches in its figure. */
     public Balance total() {
         long refusals = Arrays.stream(accounts).mapToLong(Account::refusals).sum();
-        long cached = cacheRoom.caches().mapToLong(HeapCache::usedBytes).sum();
+        long cached = cacheRoom.caches().mapToLong(CacheRoom.Member::usedBytes).sum();
         return new Balance("total", heldBytes() + cached, ordinaryLine(), refusals);
     }
 
@@ -139,7 +185,8 @@ public final class MemoryLedger {
     private Stream<Balance> everyBalance() {
         return Stream.of(
                         Arrays.stream(accounts).map(Account::balance),
-                        cacheRoom.caches().map(HeapCache::balance),
+                        cacheRoom.caches().map(CacheRoom.Member::balance),
+                        offHeap.cacheRoom().caches().map(CacheRoom.Member::balance),
                         outside.stream().map(Supplier::get))
                 .flatMap(some -> some);
     }

@@ -1,6 +1,5 @@
 package io.sluice.index;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.sluice.capacity.LowPriority;
 import io.sluice.index.codec.checked.ResidentMemory;
 import io.sluice.index.folder.DiskHeadroom;
@@ -10,8 +9,8 @@ import io.sluice.index.folder.FileAudit;
 import io.sluice.index.reader.SegmentMemory;
 import io.sluice.index.writer.MergeLanes;
 import io.sluice.load.DiskReserve;
+import io.sluice.memory.MachineMemory;
 import io.sluice.memory.MemoryLedger;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -108,9 +107,8 @@ public final class IndexResources implements AutoCloseable {
 
     /** Its thread ends when it is idle. */
     private static ResidentMemory residentBeside(MemoryLedger memory) {
-        long machineBytes = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
-        long megabytes =
-                Long.getLong("sluice.resident.mb", ResidentMemory.limitBeside(memory.heapBytes(), machineBytes) >> 20);
+        long megabytes = Long.getLong(
+                "sluice.resident.mb", MachineMemory.beside(memory.heapBytes()).forCheckedCopies() >> 20);
         return new ResidentMemory(
                 megabytes << 20,
                 new ThreadPoolExecutor(0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), daemons("resident")));

@@ -1,5 +1,6 @@
 package io.sluice.search.column;
 
+import io.sluice.memory.Block;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
@@ -8,7 +9,7 @@ import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Unpacks the codes of a whole window of documents, a vector at a time. Its cost does not depend on how many of them match, so
- * from a few in a hundred it beats reading each match's code. {@code at} is the byte at which the window's first code begins.
+ * from a few in a hundred it beats reading each match's code. {@code at} is the address of the code of the first document in {@code firstWord}.
  */
 final class CodeLanes {
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
@@ -45,16 +46,16 @@ final class CodeLanes {
         return bits <= MAX_BITS && LANES >= Thresholds.size(LEAST_LANES, Byte.SIZE);
     }
 
-    /** Lists the codes of the documents in so many words of the window. It may write a vector's length past the last. */
-    static void gather(byte[] page, int at, int bits, long[] window, int words, int[] codes) {
+    /** Appends the codes of the documents in some words of the window to so many, and returns how many there then are. It may write a vector's length past the last. */
+    static int gather(long at, int bits, long[] window, int firstWord, int endWord, int[] codes, int size) {
         ByteVector sources = ByteVector.fromArray(BYTES, SOURCES[bits], 0);
         IntVector shifts = IntVector.fromArray(INTS, SHIFTS[bits], 0);
         int mask = (1 << bits) - 1;
-        int size = 0;
-        for (int word = 0; word < words; word++) {
+
+        for (int word = firstWord; word < endWord; word++) {
             for (int bit = 0; bit < Long.SIZE; bit += LANES, at += bits * LANES / Byte.SIZE) {
                 long wanted = (window[word] >>> bit) & EACH_LANE;
-                sources.selectFrom(ByteVector.fromArray(BYTES, page, at))
+                sources.selectFrom(ByteVector.fromMemorySegment(BYTES, Block.MEMORY, at, Block.ORDER))
                         .reinterpretAsInts()
                         .lanewise(VectorOperators.LSHR, shifts)
                         .and(mask)
@@ -63,19 +64,20 @@ final class CodeLanes {
                 size += Long.bitCount(wanted);
             }
         }
+        return size;
     }
 
     /** Clears the documents whose code is not from {@code least} to {@code least + span}. */
-    static void keep(byte[] page, int at, int bits, long[] window, int words, int least, int span) {
+    static void keep(long at, int bits, long[] window, int firstWord, int endWord, int least, int span) {
         ByteVector sources = ByteVector.fromArray(BYTES, SOURCES[bits], 0);
         IntVector shifts = IntVector.fromArray(INTS, SHIFTS[bits], 0);
         int mask = (1 << bits) - 1;
-        for (int word = 0; word < words; word++) {
+        for (int word = firstWord; word < endWord; word++) {
             long inside = 0;
             for (int bit = 0; bit < Long.SIZE; bit += LANES, at += bits * LANES / Byte.SIZE) {
                 // Not in a method that both share: a vector that is passed to one that is not inlined is made an
                 // object.
-                inside |= sources.selectFrom(ByteVector.fromArray(BYTES, page, at))
+                inside |= sources.selectFrom(ByteVector.fromMemorySegment(BYTES, Block.MEMORY, at, Block.ORDER))
                                 .reinterpretAsInts()
                                 .lanewise(VectorOperators.LSHR, shifts)
                                 .and(mask)

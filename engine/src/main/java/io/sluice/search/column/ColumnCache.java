@@ -1,10 +1,10 @@
 package io.sluice.search.column;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.RemovalCause;
 import io.sluice.index.reader.LiveSegment;
-import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
+import io.sluice.memory.OffHeapCache;
+import io.sluice.memory.OffHeapMemory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -39,9 +39,10 @@ final class ColumnCache {
     private static final long SHORT_OF_ROOM_NANOS = Duration.ofMinutes(2).toNanos();
 
     /** What is packed so far, and the wait for more. */
-    static final class Held {
+    static final class Held implements OffHeapCache.Value {
         final @Nullable Object values;
-        private final long bytes;
+        private final long heapBytes;
+        private final long offHeapBytes;
 
         /** Whether packing has been done before, and did not last. */
         private final boolean again;
@@ -49,10 +50,30 @@ final class ColumnCache {
         private final AtomicLong readFromFile = new AtomicLong();
         private final AtomicBoolean taken = new AtomicBoolean();
 
-        Held(@Nullable Object values, long bytes, boolean again) {
+        Held(@Nullable Object values, boolean again) {
             this.values = values;
-            this.bytes = bytes;
             this.again = again;
+            this.heapBytes = BYTES_PER_ENTRY
+                    + switch (values) {
+                        case TermIds dictionary -> dictionary.bytes();
+                        case PackedNumbers column -> column.heapBytes();
+                        case null, default -> 0;
+                    };
+            this.offHeapBytes = switch (values) {
+                case FacetRows rows -> rows.bytes();
+                case PackedNumbers column -> column.offHeapBytes();
+                case null, default -> 0;
+            };
+        }
+
+        @Override
+        public long heapBytes() {
+            return heapBytes;
+        }
+
+        @Override
+        public long offHeapBytes() {
+            return offHeapBytes;
         }
     }
 
@@ -63,23 +84,18 @@ final class ColumnCache {
         Held pack(LiveSegment segment, Held before) throws IOException;
     }
 
-    private final HeapCache<ColumnKey, Held> cache;
+    private final OffHeapCache<ColumnKey, Held> cache;
     private final Executor packers;
     private final Map<IndexReader.CacheKey, Set<ColumnKey>> keysOfSegment = new ConcurrentHashMap<>();
     private volatile long roomFromNanos = System.nanoTime();
 
     ColumnCache(MemoryLedger memory, Consumer<TermIds> onDropped, Executor packers) {
         this.packers = packers;
-        this.cache = memory.cache(
-                "columns",
-                memory.heapBytes(),
-                Caffeine.newBuilder()
-                        .removalListener((@Nullable ColumnKey _, @Nullable Held entry, RemovalCause cause) -> {
-                            if (cause == RemovalCause.REPLACED || entry == null) return;
-                            if (cause.wasEvicted() || entry.values instanceof TermIds) onShortOfRoom();
-                            if (entry.values instanceof TermIds dictionary) onDropped.accept(dictionary);
-                        }),
-                (_, entry) -> BYTES_PER_ENTRY + entry.bytes);
+        this.cache = memory.offHeapCache("columns", memory.heapBytes(), (entry, cause) -> {
+            if (cause == RemovalCause.REPLACED) return;
+            if (cause.wasEvicted() || entry.values instanceof TermIds) onShortOfRoom();
+            if (entry.values instanceof TermIds dictionary) onDropped.accept(dictionary);
+        });
     }
 
     private void onShortOfRoom() {
@@ -90,8 +106,8 @@ final class ColumnCache {
         return System.nanoTime() - roomFromNanos < 0;
     }
 
-    long usedBytes() {
-        return cache.usedBytes();
+    long offHeapBytes() {
+        return cache.offHeapBytes();
     }
 
     /** A search of many segments reads hundreds of entries, and noting each use would cost more than counting its matches. */
@@ -106,19 +122,19 @@ final class ColumnCache {
     TermIds dictionary(ColumnKey key) {
         Held known = find(key);
         if (known != null && known.values instanceof TermIds dictionary) return dictionary;
-        return (TermIds) Objects.requireNonNull(cache.get(key, _ -> weighed(new TermIds())).values);
+        return (TermIds) Objects.requireNonNull(orNew(key, new TermIds()).values);
+    }
+
+    private Held orNew(ColumnKey key, @Nullable Object values) {
+        return Objects.requireNonNull(cache.change(key, now -> now != null ? now : new Held(values, false)));
     }
 
     /** A full one may hold mostly terms that are long gone, so it starts again. What was packed with it is then not used. */
     void onGrown(ColumnKey key, TermIds dictionary, long maxBytes) {
-        cache.asMap().computeIfPresent(key, (_, now) -> {
-            if (!dictionary.equals(now.values)) return now;
-            return dictionary.bytes() > maxBytes ? null : weighed(dictionary);
+        cache.change(key, now -> {
+            if (now == null || !dictionary.equals(now.values)) return now;
+            return dictionary.bytes() > maxBytes ? null : new Held(dictionary, false);
         });
-    }
-
-    private static Held weighed(TermIds dictionary) {
-        return new Held(dictionary, dictionary.bytes(), false);
     }
 
     /** The segment is open. */
@@ -131,16 +147,16 @@ final class ColumnCache {
                     return ConcurrentHashMap.newKeySet();
                 })
                 .add(key);
-        return cache.get(key, _ -> new Held(null, 0, false));
+        return orNew(key, null);
     }
 
     private void forget(IndexReader.CacheKey segment) {
         Set<ColumnKey> keys = keysOfSegment.remove(segment);
-        if (keys != null) keys.forEach(cache.asMap()::remove);
+        if (keys != null) keys.forEach(cache::remove);
     }
 
     void replace(ColumnKey key, Held before, Held after) {
-        cache.asMap().replace(key, before, after);
+        cache.change(key, now -> before.equals(now) ? after : now);
     }
 
     /** Notes that so many values are wanted which the entry lacks. Returns what there is now. */
@@ -166,7 +182,7 @@ final class ColumnCache {
 
     private void packIfOpen(ColumnKey key, Held entry, LiveSegment segment, Packer packer) {
         if (!segment.core().tryIncRef()) {
-            replace(key, entry, new Held(entry.values, entry.bytes, entry.again));
+            replace(key, entry, new Held(entry.values, entry.again));
             return;
         }
         try {
@@ -185,6 +201,8 @@ final class ColumnCache {
         Held made = later(entry);
         try {
             made = packer.pack(segment, entry);
+        } catch (OffHeapMemory.Full _) {
+            onShortOfRoom();
         } finally {
             if (made != null) cache.put(key, made);
         }
@@ -192,11 +210,7 @@ final class ColumnCache {
     }
 
     /** The same, to be tried again once it has been missed enough. */
-    static Held later(Held entry) {
-        return new Held(entry.values, entry.bytes, true);
-    }
-
-    HeapCache.@Nullable Room roomToBuild(long bytes) {
-        return cache.roomToBuild(bytes);
+    private static Held later(Held entry) {
+        return new Held(entry.values, true);
     }
 }

@@ -1,5 +1,6 @@
 package io.sluice.search.column;
 
+import io.sluice.memory.OffHeapMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -67,6 +68,7 @@ final class FacetRows {
         return numbersTried.contains(field);
     }
 
+    /** Outside the heap. */
     long bytes() {
         return columns.values().stream()
                         .map(PackedTerms::rows)
@@ -77,7 +79,7 @@ final class FacetRows {
     }
 
     /** Each keyword goes into the first row that has room for it. */
-    FacetRows with(LeafReader segment, Wanted wanted) throws IOException {
+    FacetRows with(OffHeapMemory memory, LeafReader segment, Wanted wanted) throws IOException {
         Map<String, PackedTerms> kept = new LinkedHashMap<>(columns);
         for (TermSlots slots : wanted.keywords()) kept.remove(slots.field());
         wanted.tooLarge().forEach(kept::remove);
@@ -101,7 +103,7 @@ final class FacetRows {
         for (Draft draft : drafts) {
             boolean first = made.columns.isEmpty();
             if (first) draft.takeNumbers(wanted);
-            draft.write(segment, first ? numbers : Map.of(), made);
+            draft.write(memory, segment, first ? numbers : Map.of(), made);
         }
         return made;
     }
@@ -141,21 +143,22 @@ final class FacetRows {
             });
         }
 
-        void write(LeafReader segment, Map<String, RowNumbers> earlier, FacetRows made) throws IOException {
+        void write(OffHeapMemory memory, LeafReader segment, Map<String, RowNumbers> earlier, FacetRows made)
+                throws IOException {
             if (added.isEmpty() && earlier.keySet().equals(numbers.keySet()) && sharesItsRowsWith(earlier)) {
                 made.columns.putAll(kept);
                 made.numbers.putAll(earlier);
                 return;
             }
             int docs = segment.maxDoc();
-            Rows rows = Rows.zeros(docs, bits);
+            Rows rows = Rows.zeros(memory, docs, bits);
             int shift = 0;
             for (Map.Entry<String, PackedTerms> field : kept.entrySet()) {
                 made.columns.put(field.getKey(), field.getValue().copyTo(rows, shift, docs));
                 shift += field.getValue().width();
             }
             for (TermSlots slots : added) {
-                made.columns.put(slots.field(), slots.write(segment, rows, shift));
+                made.columns.put(slots.field(), slots.write(memory, segment, rows, shift));
                 shift += slots.width();
             }
             for (Map.Entry<String, PackedNumbers> field : numbers.entrySet()) {

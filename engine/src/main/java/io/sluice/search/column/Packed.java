@@ -1,45 +1,95 @@
 package io.sluice.search.column;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import io.sluice.memory.Block;
+import io.sluice.memory.OffHeapMemory;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.ref.Reference;
 import java.util.Arrays;
+import java.util.Objects;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Unsigned codes of one width in bits. Counting is bound by the bytes that it reads, so they are packed with no gaps. They
- * are in pages, so that a changed copy shares all but a few. Positions that come as an array are ascending.
+ * are outside the heap, in <i>slabs</i> of short pages. A changed copy shares the slabs, and has a block of its own for each page that differs.
+ * Positions that come as an array are ascending.
  */
+@SuppressWarnings("ReachabilityFenceUsage") // Nothing is read after a throw, and a finally would stop inlining.
 final class Packed {
-    private static final int PAGE_SHIFT = 15;
+    private static final int PAGE_SHIFT = 12;
     private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
+    private static final int PAGE_WORDS = PAGE_SIZE / Long.SIZE;
+    private static final int PAGES_A_SLAB = 64;
+
+    /** Whether to read whole lines is decided for so many codes at once. */
+    private static final int RUN_SIZE = 1 << 15;
+
     private static final int LINE_BYTES = 64;
     private static final int MAX_LINES_PER_READ = 4;
     private static final int MAX_READS_PER_LINE = 8;
     private static final int CODES_AT_ONCE = 128;
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private final byte[][] pages;
+    private final Block[] slabs;
+    private final @Nullable Block[] changedPages;
+
+    /** Of each page. */
+    private final long[] addresses;
+
+    private final int length;
     private final int bits;
 
     /** The highest code that fits. */
     final long mask;
 
-    private Packed(byte[][] pages, int bits) {
-        this.pages = pages;
+    private Packed(Block[] slabs, @Nullable Block[] changedPages, long[] addresses, int length, int bits) {
+        this.slabs = slabs;
+        this.changedPages = changedPages;
+        this.addresses = addresses;
+        this.length = length;
         this.bits = bits;
         this.mask = -1L >>> -bits;
     }
 
-    static Packed zeros(int size, long highestCode) {
-        int bits = bitsFor(highestCode);
-        byte[][] pages = new byte[Math.ceilDiv(size, PAGE_SIZE)][];
-        for (int page = 0; page < pages.length; page++) {
-            int words = FixedBitSet.bits2words(Math.min(PAGE_SIZE, size - page * PAGE_SIZE));
-            pages[page] = new byte[words * Long.BYTES * bits + CodeLanes.PADDING_BYTES];
+    static Packed zeros(OffHeapMemory memory, int size, long highestCode) {
+        int pages = Math.ceilDiv(size, PAGE_SIZE);
+        Block[] slabs = new Block[Math.ceilDiv(pages, PAGES_A_SLAB)];
+        Packed packed = new Packed(slabs, new Block[pages], new long[pages], size, bitsFor(highestCode));
+        for (int slab = 0; slab < slabs.length; slab++) packed.renewSlab(memory, slab);
+        return packed;
+    }
+
+    private int endOfSlab(int slab) {
+        return Math.min(addresses.length, (slab + 1) * PAGES_A_SLAB);
+    }
+
+    /** Of the codes from one page up to another. */
+    private long bytesOf(int firstPage, int endPage) {
+        long codes = Math.min(length, (long) endPage * PAGE_SIZE) - (long) firstPage * PAGE_SIZE;
+        return Math.ceilDiv(codes, Long.SIZE) * Long.BYTES * bits;
+    }
+
+    private void renewSlab(OffHeapMemory memory, int slab) {
+        int first = slab * PAGES_A_SLAB;
+        Block block = memory.allocate(bytesOf(first, endOfSlab(slab)) + CodeLanes.PADDING_BYTES);
+        for (int page = first; page < endOfSlab(slab); page++) {
+            move(page, block, bytesOf(first, page));
+            changedPages[page] = null;
         }
-        return new Packed(pages, bits);
+        slabs[slab] = block;
+    }
+
+    private void renewPage(OffHeapMemory memory, int page) {
+        Block block = memory.allocate(bytesOf(page, page + 1) + CodeLanes.PADDING_BYTES);
+        move(page, block, 0);
+        changedPages[page] = block;
+    }
+
+    private void move(int page, Block block, long offset) {
+        long bytes = bytesOf(page, page + 1);
+        long address = block.address(offset, bytes + CodeLanes.PADDING_BYTES);
+        if (addresses[page] != 0) MemorySegment.copy(Block.MEMORY, addresses[page], Block.MEMORY, address, bytes);
+        addresses[page] = address;
     }
 
     /** One read of eight bytes must hold a code, wherever in a byte it begins. */
@@ -52,72 +102,80 @@ final class Packed {
         return size * bitsFor(highestCode) / Byte.SIZE;
     }
 
-    long bytes() {
-        return Arrays.stream(pages)
-                .mapToLong(page -> page.length + 2L * Long.BYTES)
-                .sum();
+    long offHeapBytes() {
+        return bytesOf(0, addresses.length) + changedCount() * bytesOf(0, 1) + blockCount() * CodeLanes.PADDING_BYTES;
+    }
+
+    long heapBytes() {
+        return 2L * Long.BYTES * addresses.length + blockCount() * Block.HEAP_BYTES;
+    }
+
+    private long blockCount() {
+        return (long) slabs.length + changedCount();
+    }
+
+    private int changedCount() {
+        int count = 0;
+        for (Block page : changedPages) count += page == null ? 0 : 1;
+        return count;
     }
 
     /** A copy in which these positions may be {@link #set}. */
-    @SuppressWarnings("ReferenceEquality")
-    Packed copyToChange(int[] positions) {
-        byte[][] copy = pages.clone();
-        for (int position : positions) {
-            int page = position >>> PAGE_SHIFT;
-            if (copy[page] == pages[page]) copy[page] = pages[page].clone();
+    Packed copyToChange(OffHeapMemory memory, int[] positions) {
+        Packed copy = new Packed(slabs.clone(), changedPages.clone(), addresses.clone(), length, bits);
+        long[] pagesBySlab = new long[slabs.length];
+        for (int position : positions) pagesBySlab[position / PAGE_SIZE / PAGES_A_SLAB] |= 1L << (position / PAGE_SIZE);
+        for (int slab = 0; slab < slabs.length; slab++) {
+            int first = slab * PAGES_A_SLAB;
+            if (2 * Long.bitCount(pagesBySlab[slab]) >= endOfSlab(slab) - first) {
+                copy.renewSlab(memory, slab);
+                continue;
+            }
+            for (long rest = pagesBySlab[slab]; rest != 0; rest &= rest - 1)
+                copy.renewPage(memory, first + Long.numberOfTrailingZeros(rest));
         }
-        return new Packed(copy, bits);
+        Reference.reachabilityFence(this);
+        return copy;
     }
 
     /** Only before other threads can see it. */
     void set(int position, long code) {
-        byte[] page = pages[position >>> PAGE_SHIFT];
-        int bit = (position & (PAGE_SIZE - 1)) * bits;
-        long others = (long) LONGS.get(page, bit >>> 3) & ~(mask << (bit & 7));
-        LONGS.set(page, bit >>> 3, others | code << (bit & 7));
+        long address = addressOf(Objects.checkIndex(position, length));
+        int shift = (position * bits) & 7;
+        long others = Block.MEMORY.get(Block.LONG, address) & ~(mask << shift);
+        Block.MEMORY.set(Block.LONG, address, others | code << shift);
+        Reference.reachabilityFence(this);
     }
 
     long get(int position) {
-        return read(pages[position >>> PAGE_SHIFT], position, bits) & mask;
+        long code = (Block.MEMORY.get(Block.LONG, addressOf(position)) >>> ((position * bits) & 7)) & mask;
+        Reference.reachabilityFence(this);
+        return code;
     }
 
-    private static long read(byte[] page, int position, int bits) {
-        int bit = (position & (PAGE_SIZE - 1)) * bits;
-        return (long) LONGS.get(page, bit >>> 3) >>> (bit & 7);
-    }
-
-    /** Where the positions leave the page of the one at {@code from}. */
-    private static int endOfPage(int[] positions, int from, int size) {
-        int last = positions[from] | (PAGE_SIZE - 1);
-        if (positions[size - 1] <= last) return size;
-        int found = Arrays.binarySearch(positions, from, size, last);
-        return found >= 0 ? found + 1 : -found - 1;
+    private long addressOf(int position) {
+        return addresses[position >>> PAGE_SHIFT] + (((position & (PAGE_SIZE - 1)) * bits) >>> 3);
     }
 
     /**
-     * The page of these positions. Memory delivers a run of lines several times faster than scattered ones, so it reads the whole
-     * run first, unless they are very few, or so many that they are a run themselves.
+     * Returns where the positions leave the run of the one at {@code from}. Memory delivers a run of lines several times faster than
+     * scattered ones, so it reads them all first, unless the positions are very few, or so many that they are a run themselves.
      */
-    private byte[] fetched(int[] positions, int from, int to) {
-        byte[] page = pages[positions[from] >>> PAGE_SHIFT];
-        int first = byteOf(positions[from]);
-        int last = byteOf(positions[to - 1]);
-        int lines = (last - first) / LINE_BYTES;
-        if (lines > (to - from) * MAX_LINES_PER_READ || lines * MAX_READS_PER_LINE < to - from) return page;
+    private int fetchRun(int[] positions, int from, int size) {
+        int lastOfRun = positions[from] | (RUN_SIZE - 1);
+        int found = positions[size - 1] <= lastOfRun ? size - 1 : Arrays.binarySearch(positions, from, size, lastOfRun);
+        int to = found >= 0 ? found + 1 : ~found;
+        int last = positions[to - 1];
+        int codesALine = LINE_BYTES * Byte.SIZE / bits;
+        int lines = (last - positions[from]) / codesALine;
+        if (lines > (to - from) * MAX_LINES_PER_READ || lines * MAX_READS_PER_LINE < to - from) return to;
         int sum = 0;
-        for (int at = first; at <= last; at += LINE_BYTES) sum += page[at];
+        for (int position = positions[from]; position <= last; position += codesALine)
+            sum += Block.MEMORY.get(ValueLayout.JAVA_BYTE, addressOf(position));
+        Reference.reachabilityFence(this);
         // It never is, but the compiler would drop reads that decide nothing.
         if (sum == Integer.MIN_VALUE) throw new AssertionError();
-        return page;
-    }
-
-    /** Whether {@link CodeLanes} can take a window that begins there. */
-    private boolean takesWhole(FixedBitSet window, int first) {
-        return CodeLanes.suits(bits) && first % PAGE_SIZE + window.length() <= PAGE_SIZE;
-    }
-
-    private int byteOf(int position) {
-        return position % PAGE_SIZE * bits / Byte.SIZE;
+        return to;
     }
 
     /** The last window may reach past the last code. */
@@ -125,13 +183,24 @@ final class Packed {
         return FixedBitSet.bits2words(window.prevSetBit(window.length() - 1) + 1);
     }
 
+    /** Where a window that begins at {@code first} leaves the page of that word. */
+    private static int endOfPage(int first, int word, int words) {
+        return Math.min(words, word + PAGE_WORDS - (first / Long.SIZE + word) % PAGE_WORDS);
+    }
+
     /** The codes of a batch that is a window. Null if they must be read one by one. */
     int @Nullable [] unpacked(MatchBatch batch) {
         FixedBitSet window = batch.window();
         int first = batch.firstOfWindow();
-        if (window == null || !takesWhole(window, first)) return null;
+        if (window == null || !CodeLanes.suits(bits)) return null;
         int[] codes = batch.narrowCodes();
-        CodeLanes.gather(pages[first >>> PAGE_SHIFT], byteOf(first), bits, window.getBits(), wordsInUse(window), codes);
+        int words = wordsInUse(window);
+        for (int word = 0, size = 0, end; word < words; word = end) {
+            end = endOfPage(first, word, words);
+            size = CodeLanes.gather(
+                    addressOf(first + word * Long.SIZE), bits, window.getBits(), word, end, codes, size);
+        }
+        Reference.reachabilityFence(this);
         return codes;
     }
 
@@ -156,20 +225,15 @@ final class Packed {
     }
 
     void gather(int[] positions, int size, long[] codes) {
-        if (areScattered(positions, size)) {
-            for (int i = 0; i < size; i++) codes[i] = get(positions[i]);
-            return;
-        }
+        boolean scattered = areScattered(positions, size);
         for (int from = 0, to; from < size; from = to) {
-            to = endOfPage(positions, from, size);
-            gather(fetched(positions, from, to), positions, from, to, codes);
+            to = scattered ? size : fetchRun(positions, from, size);
+            gather(positions, from, to, codes);
         }
     }
 
-    private void gather(byte[] page, int[] positions, int from, int to, long[] codes) {
-        int width = bits;
-        long low = mask;
-        for (int i = from; i < to; i++) codes[i] = read(page, positions[i], width) & low;
+    private void gather(int[] positions, int from, int to, long[] codes) {
+        for (int i = from; i < to; i++) codes[i] = get(positions[i]);
     }
 
     /** Adds one to the count of each position's code. */
@@ -182,15 +246,13 @@ final class Packed {
 
     private void count(int[] positions, int size, int[] counts) {
         for (int from = 0, to; from < size; from = to) {
-            to = endOfPage(positions, from, size);
-            count(fetched(positions, from, to), positions, from, to, counts);
+            to = fetchRun(positions, from, size);
+            count(positions, from, to, counts);
         }
     }
 
-    private void count(byte[] page, int[] positions, int from, int to, int[] counts) {
-        int width = bits;
-        int low = (int) mask;
-        for (int i = from; i < to; i++) counts[(int) read(page, positions[i], width) & low]++;
+    private void count(int[] positions, int from, int to, int[] counts) {
+        for (int i = from; i < to; i++) counts[(int) get(positions[i])]++;
     }
 
     /** Keeps the positions whose code is from {@code least} to {@code least + span}, and returns how many they are. */
@@ -198,8 +260,8 @@ final class Packed {
         if (areScattered(positions, size)) return keepScattered(positions, size, least, span);
         int kept = 0;
         for (int from = 0, to; from < size; from = to) {
-            to = endOfPage(positions, from, size);
-            kept = keep(fetched(positions, from, to), positions, from, to, kept, least, span);
+            to = fetchRun(positions, from, size);
+            kept = keep(positions, from, to, kept, least, span);
         }
         return kept;
     }
@@ -226,24 +288,21 @@ final class Packed {
 
     /** As {@link #keep(int[], int, long, long)}, for a window that begins at a whole word. If it returns false, it has done nothing. */
     boolean keep(FixedBitSet window, int first, long least, long span) {
-        if (!takesWhole(window, first)) return false;
-        CodeLanes.keep(
-                pages[first >>> PAGE_SHIFT],
-                byteOf(first),
-                bits,
-                window.getBits(),
-                wordsInUse(window),
-                (int) least,
-                (int) span);
+        if (!CodeLanes.suits(bits)) return false;
+        int words = wordsInUse(window);
+        for (int word = 0, end; word < words; word = end) {
+            end = endOfPage(first, word, words);
+            CodeLanes.keep(
+                    addressOf(first + word * Long.SIZE), bits, window.getBits(), word, end, (int) least, (int) span);
+        }
+        Reference.reachabilityFence(this);
         return true;
     }
 
-    private int keep(byte[] page, int[] positions, int from, int to, int kept, long least, long span) {
-        int width = bits;
-        long low = mask;
+    private int keep(int[] positions, int from, int to, int kept, long least, long span) {
         for (int i = from; i < to; i++) {
             int position = positions[i];
-            long above = (read(page, position, width) & low) - least;
+            long above = get(position) - least;
             positions[kept] = position;
             kept += oneIfAtMost(above, span);
         }

@@ -2,6 +2,7 @@ package io.sluice.search.column;
 
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.mapping.field.MappedField;
+import io.sluice.memory.OffHeapMemory;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.index.DocValues;
@@ -40,11 +41,12 @@ public final class PackedNumbers {
     }
 
     /** Null if the field does not fit. */
-    static @Nullable PackedNumbers of(LiveSegment segment, String field, long maxBytes) throws IOException {
+    static @Nullable PackedNumbers of(OffHeapMemory memory, LiveSegment segment, String field, long maxBytes)
+            throws IOException {
         if (DocValues.unwrapSingleton(DocValues.getSortedNumeric(segment, field)) == null) return null;
         NumberCoding coding = NumberCoding.of(() -> values(segment, field));
         if (coding == null || Packed.bytesFor(segment.maxDoc(), coding.highest()) > maxBytes) return null;
-        Packed codes = Packed.zeros(segment.maxDoc(), coding.highest());
+        Packed codes = Packed.zeros(memory, segment.maxDoc(), coding.highest());
         NumericDocValues values = values(segment, field);
         int count = 0;
         for (; values.nextDoc() != DocIdSetIterator.NO_MORE_DOCS; count++)
@@ -57,14 +59,19 @@ public final class PackedNumbers {
         return DocValues.unwrapSingleton(DocValues.getSortedNumeric(segment, field));
     }
 
-    /** The same at another position of the segment. Null if a value there has no code. */
+    /** The same at another position of the segment. Null if a value there has no code, or there is no room. */
     @Nullable
-    PackedNumbers at(LiveSegment segment, String field) throws IOException {
+    PackedNumbers at(OffHeapMemory memory, LiveSegment segment, String field) throws IOException {
         int[] amended = segment.amendedSince(seqNo, field);
         if (amended == null) return null;
         int[] docs = differing(amended, segment, field);
         if (docs.length == 0) return new PackedNumbers(codes, coding, everyDocHasOne, favorite, segment);
-        Packed changed = codes.copyToChange(docs);
+        Packed changed;
+        try {
+            changed = codes.copyToChange(memory, docs);
+        } catch (OffHeapMemory.Full _) {
+            return null;
+        }
         NumberCoding wider = coding;
         NumericDocValues values = values(segment, field);
         for (int doc : docs) {
@@ -90,8 +97,12 @@ public final class PackedNumbers {
         return Arrays.copyOf(amended, count);
     }
 
-    long bytes() {
-        return codes.bytes() + favorite.bytes();
+    long heapBytes() {
+        return codes.heapBytes() + favorite.bytes();
+    }
+
+    long offHeapBytes() {
+        return codes.offHeapBytes();
     }
 
     NumberCoding coding() {

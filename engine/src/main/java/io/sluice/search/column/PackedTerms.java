@@ -63,7 +63,7 @@ public final class PackedTerms {
 
     /** Apart from the rows. */
     long ownBytes() {
-        return spill == null ? 0 : spill.starts().bytes() + spill.ids().bytes();
+        return spill == null ? 0 : spill.starts().offHeapBytes() + spill.ids().offHeapBytes();
     }
 
     public int highestId() {

@@ -1,8 +1,12 @@
 package io.sluice.search.column;
 
+import io.sluice.memory.Block;
+import io.sluice.memory.OffHeapMemory;
+import java.lang.ref.Reference;
 import java.util.List;
 
 /** The same number of bits for each document of a segment. A field is named by its first bit, the <i>shift</i>. */
+@SuppressWarnings("ReachabilityFenceUsage") // Nothing is read after a throw, and a finally would stop inlining.
 abstract sealed class Rows {
     static final int MOST_BITS = 2 * Long.SIZE;
 
@@ -18,8 +22,10 @@ abstract sealed class Rows {
         names = newNames();
     }
 
-    static Rows zeros(int docs, int bits) {
-        return bits > Long.SIZE ? new Wide(docs) : new Narrow(Packed.zeros(docs, -1L >>> -bits));
+    static Rows zeros(OffHeapMemory memory, int docs, int bits) {
+        return bits > Long.SIZE
+                ? new Wide(memory.allocate((long) Wide.ROW_BYTES * docs))
+                : new Narrow(Packed.zeros(memory, docs, -1L >>> -bits));
     }
 
     /** Lists the batch's documents whose word has that bit, and returns how many they are. */
@@ -34,6 +40,7 @@ abstract sealed class Rows {
         return count;
     }
 
+    /** Outside the heap. */
     abstract long bytes();
 
     /** Above the field are those that follow it. */
@@ -56,7 +63,7 @@ abstract sealed class Rows {
 
         @Override
         long bytes() {
-            return codes.bytes();
+            return codes.offHeapBytes();
         }
 
         @Override
@@ -82,29 +89,34 @@ abstract sealed class Rows {
         }
     }
 
-    /** Two words for each document, in one array: with no page to look up, more reads are under way at once. */
+    /** Two words for each document, in one block: with no page to look up, more reads are under way at once. */
     private static final class Wide extends Rows {
-        private final long[] words;
+        private static final int ROW_BYTES = 2 * Long.BYTES;
 
-        private Wide(int docs) {
-            this.words = new long[2 * docs];
+        private final Block words;
+
+        private Wide(Block words) {
+            this.words = words;
         }
 
         @Override
         long bytes() {
-            return (long) Long.BYTES * words.length;
+            return words.bytes();
         }
 
         @Override
         long get(int doc, int shift) {
-            long high = words[2 * doc + 1];
-            return shift >= Long.SIZE ? high >>> shift : words[2 * doc] >>> shift | high << 1 << ~shift;
+            long at = (long) ROW_BYTES * doc;
+            long high = words.getLong(at + Long.BYTES);
+            return shift >= Long.SIZE ? high >>> shift : words.getLong(at) >>> shift | high << 1 << ~shift;
         }
 
         @Override
         void add(int doc, int shift, long value) {
-            words[2 * doc + shift / Long.SIZE] |= value << shift;
-            if (shift < Long.SIZE) words[2 * doc + 1] |= value >>> 1 >>> ~shift;
+            long at = (long) ROW_BYTES * doc + (long) Long.BYTES * (shift / Long.SIZE);
+            words.setLong(at, words.getLong(at) | value << shift);
+            if (shift < Long.SIZE)
+                words.setLong(at + Long.BYTES, words.getLong(at + Long.BYTES) | value >>> 1 >>> ~shift);
         }
 
         @Override
@@ -122,12 +134,13 @@ abstract sealed class Rows {
             return join(low, high, batch.size(), shift, read.spare());
         }
 
-        private static void gather(long[] words, int[] docs, int size, long[] low, long[] high) {
+        private static void gather(Block words, int[] docs, int size, long[] low, long[] high) {
             for (int i = 0; i < size; i++) {
-                int at = 2 * docs[i];
-                low[i] = words[at];
-                high[i] = words[at + 1];
+                long at = words.address((long) ROW_BYTES * docs[i], ROW_BYTES);
+                low[i] = Block.MEMORY.get(Block.LONG, at);
+                high[i] = Block.MEMORY.get(Block.LONG, at + Long.BYTES);
             }
+            Reference.reachabilityFence(words);
         }
 
         private static long[] join(long[] low, long[] high, int size, int shift, long[] joined) {

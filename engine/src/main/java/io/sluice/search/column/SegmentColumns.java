@@ -5,6 +5,7 @@ import io.sluice.index.reader.LiveSegment;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
+import io.sluice.memory.OffHeapMemory;
 import io.sluice.search.column.ColumnCache.Held;
 import io.sluice.search.plan.ShardPlan;
 import io.sluice.search.plan.Technique.Cache;
@@ -41,8 +42,8 @@ public final class SegmentColumns {
     /** A column is taken back to an older view only for a search that reads one value in so many of it at once. */
     private static final int DOCS_PER_READ_TO_GO_BACK = 4_096;
 
-    /** Wide rows take about half as much memory again, so they are made only while all columns take less than this part of the heap. */
-    private static final int COLUMNS_BESIDE_WIDE_ROWS = 4;
+    /** Wide rows take about half as much memory again, so they are made only while all columns take less than this share of their room. */
+    private static final double SHARE_BESIDE_WIDE_ROWS = 0.4;
 
     /** Fewer trips to a column cost less than looking for its copy in the rows. */
     private static final int LEAST_READS_OF_A_COPY = 32;
@@ -54,6 +55,7 @@ public final class SegmentColumns {
     public record Terms(PackedTerms column, TermIds dictionary) {}
 
     private final ColumnCache cache;
+    private final OffHeapMemory offHeap;
     private final FacetFieldUsage keywordsInUse;
     private final FacetFieldUsage numbersInUse;
     private final long maxColumnBytes;
@@ -67,15 +69,19 @@ public final class SegmentColumns {
 
     SegmentColumns(MemoryLedger memory, Consumer<TermIds> onDropped, Executor packers) {
         this.cache = new ColumnCache(memory, onDropped, packers);
+        this.offHeap = memory.offHeap();
         this.keywordsInUse = new FacetFieldUsage();
         this.numbersInUse = new FacetFieldUsage();
-        this.maxColumnBytes = Math.min(memory.heapBytes() / LEAST_COLUMNS, Integer.MAX_VALUE / COLUMNS_IN_ROWS);
+        this.maxColumnBytes = Math.min(
+                Math.min(memory.heapBytes() / LEAST_COLUMNS, offHeap.bytesForCaches() / COLUMNS_IN_ROWS),
+                Integer.MAX_VALUE / COLUMNS_IN_ROWS);
         this.hasNumbers = true;
         this.plan = new ShardPlan(Techniques.NONE);
     }
 
     private SegmentColumns(SegmentColumns all, ShardPlan plan, boolean hasNumbers) {
         this.cache = all.cache;
+        this.offHeap = all.offHeap;
         this.keywordsInUse = all.keywordsInUse;
         this.numbersInUse = all.numbersInUse;
         this.maxColumnBytes = all.maxColumnBytes;
@@ -110,9 +116,9 @@ public final class SegmentColumns {
         long seqNo = PackedNumbers.seqNoOf(segment);
         if (seqNo == known.seqNo) return known;
         if (seqNo < known.seqNo)
-            return wanted >= segment.maxDoc() / DOCS_PER_READ_TO_GO_BACK ? known.at(segment, field) : null;
-        PackedNumbers later = known.at(segment, field);
-        cache.replace(key, entry, new Held(later, later == null ? 0 : later.bytes(), true));
+            return wanted >= segment.maxDoc() / DOCS_PER_READ_TO_GO_BACK ? known.at(offHeap, segment, field) : null;
+        PackedNumbers later = known.at(offHeap, segment, field);
+        cache.replace(key, entry, new Held(later, true));
         return later;
     }
 
@@ -121,12 +127,12 @@ public final class SegmentColumns {
     }
 
     private ColumnCache.Packer numbersPacker(String field) {
-        return (segment, before) -> {
-            try (HeapCache.Room room =
-                    cache.roomToBuild(Math.min(BYTES_PER_NUMBER * segment.maxDoc(), maxColumnBytes))) {
-                if (room == null) return ColumnCache.later(before);
-                PackedNumbers made = PackedNumbers.of(segment, field, maxColumnBytes);
-                return made == null ? null : new Held(made, made.bytes(), false);
+        return (segment, _) -> {
+            try (HeapCache.Room _ =
+                    offHeap.roomToBuild(Math.min(BYTES_PER_NUMBER * segment.maxDoc(), maxColumnBytes))) {
+
+                PackedNumbers made = PackedNumbers.of(offHeap, segment, field, maxColumnBytes);
+                return made == null ? null : new Held(made, false);
             }
         };
     }
@@ -221,10 +227,10 @@ public final class SegmentColumns {
             for (String field : keywordsInUse.mostUsedFirst(index)) lacking.add(new ColumnKey(null, index, field));
             lacking.removeIf(field -> rows.settles(field.field(), cache.dictionary(field)));
             long bytes = BYTES_PER_DOC_OF_TERMS * segment.maxDoc() * lacking.size() + wideRowBytes(segment);
-            try (HeapCache.Room room = cache.roomToBuild(Math.min(bytes, COLUMNS_IN_ROWS * maxColumnBytes))) {
-                if (room == null) return ColumnCache.later(before);
+            try (HeapCache.Room _ = offHeap.roomToBuild(Math.min(bytes, COLUMNS_IN_ROWS * maxColumnBytes))) {
+
                 FacetRows made = withFields(rows, segment, lacking, columnsToCopy(index, segment));
-                return new Held(made, made.bytes(), false);
+                return new Held(made, false);
             }
         };
     }
@@ -251,9 +257,9 @@ public final class SegmentColumns {
             }
         }
         boolean roomy = wideRowBytes(segment) <= Math.min(maxColumnBytes, bytesLeft)
-                && cache.usedBytes() <= COLUMNS_BESIDE_WIDE_ROWS * maxColumnBytes
+                && cache.offHeapBytes() <= SHARE_BESIDE_WIDE_ROWS * offHeap.bytesForCaches()
                 && !cache.isShortOfRoom();
-        return rows.with(segment, new FacetRows.Wanted(added, refused, numbers, roomy));
+        return rows.with(offHeap, segment, new FacetRows.Wanted(added, refused, numbers, roomy));
     }
 
     /** The numbers in use that are packed, for any checkpoint. One that another thread has yet to pack is asked for again. */

@@ -1,5 +1,6 @@
 package io.sluice.search.column;
 
+import io.sluice.memory.OffHeapMemory;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Set;
@@ -94,10 +95,11 @@ final class TermSlots {
     }
 
     /** Fills its part of the rows, which is empty and begins at that bit. */
-    PackedTerms write(LeafReader segment, Rows rows, int shift) throws IOException {
+    PackedTerms write(OffHeapMemory memory, LeafReader segment, Rows rows, int shift) throws IOException {
         PackedTerms.Spill spill = spilled == 0
                 ? null
-                : new PackedTerms.Spill(Packed.zeros(maxDoc + 1, spilled), Packed.zeros((int) spilled, highestId));
+                : new PackedTerms.Spill(
+                        Packed.zeros(memory, maxDoc + 1, spilled), Packed.zeros(memory, (int) spilled, highestId));
         SortedSetDocValues values = DocValues.getSortedSet(segment, field);
         for (int doc = 0, next = 0; doc < maxDoc; doc++) {
             int count = values.advanceExact(doc) ? values.docValueCount() : 0;

@@ -2,9 +2,11 @@ package io.sluice.search.match;
 
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.index.reader.Position;
+import io.sluice.memory.Block;
 import io.sluice.search.column.PackedNumbers;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.term.ChangedPostings;
+import io.sluice.search.term.Footprint;
 import io.sluice.search.term.Grades;
 import io.sluice.search.term.HeldDocs;
 import io.sluice.search.term.PostingList;
@@ -23,13 +25,14 @@ final class NoteTaker {
 
     private static final Object LIVE = "live";
     private static final int POSTINGS_AT_ONCE = 2_048;
+    private static final int BYTES_A_NOTE = 48 + Block.HEAP_BYTES;
 
     private record GradesOf(String field) {}
 
     @FunctionalInterface
     private interface Judge {
         /** Makes a bit for each of so many ascending documents. */
-        void mark(int[] docs, int size, long[] verdicts, int firstWord) throws IOException;
+        void mark(int[] docs, int size, long[] verdicts) throws IOException;
     }
 
     final ShardTerm term;
@@ -57,25 +60,34 @@ final class NoteTaker {
     }
 
     /** A bit for each posting whose document meets the condition, if that is noted. */
-    long @Nullable [] verdicts(Condition condition, NoteKey noteKey) throws IOException {
+    @Nullable
+    Block verdicts(Condition condition, NoteKey noteKey) throws IOException {
         Object name = noteKey.name;
         if (name == null) return null;
         int slot = notes.slotOf(name);
-        if (notes.answers(slot, name, touched) instanceof long[] known) return known;
+        if (notes.answers(slot, name, touched) instanceof Block known) return known;
         if (!isDue(slot, noteKey.isAmendable())) return null;
-        long[] made = judge(judgeOf(condition));
-        return keep(slot, name, made, noteKey.isAmendable(), noteKey.bytes() + (long) Long.BYTES * made.length);
+        return keepVerdicts(slot, name, judgeOf(condition), noteKey.isAmendable(), noteKey.bytes());
     }
 
-    long @Nullable [] live() throws IOException {
+    @Nullable
+    Block live() throws IOException {
         int slot = notes.slotOf(LIVE);
-        if (notes.answers(slot, LIVE, touched) instanceof long[] known) return known;
+        if (notes.answers(slot, LIVE, touched) instanceof Block known) return known;
         if (!isDue(slot, true)) return null;
-        long[] made = judge(this::markLive);
-        return keep(slot, LIVE, made, true, Long.SIZE + (long) Long.BYTES * made.length);
+        return keepVerdicts(slot, LIVE, this::markLive, true, 0);
     }
 
-    private boolean isDue(int slot, boolean amendable) {
+    private @Nullable Block keepVerdicts(int slot, Object name, Judge judge, boolean amendable, long bytesOfName)
+            throws IOException {
+        long bytes = (long) Long.BYTES * FixedBitSet.bits2words(docs.size());
+        Block made = term.build(bytes, memory -> judge(judge, memory.allocate(bytes)));
+        return made == null
+                ? null
+                : keep(slot, name, made, amendable, new Footprint(BYTES_A_NOTE + bytesOfName, made.bytes()));
+    }
+
+    private boolean isDue(int slot, boolean amendable) throws IOException {
         if (notes.takeIfDue(slot) && (!amendable || followsChanges())) return true;
         lacked = slot;
         return false;
@@ -87,31 +99,34 @@ final class NoteTaker {
         int slot = notes.slotOf(name);
         if (notes.answers(slot, name, touched) instanceof Grades known) return known;
         PackedNumbers column = notes.takeIfDue(slot) ? columns.numbers(segment.reader(), field, 0) : null;
-        long bytes = Grades.bytesFor(docs.size());
-        Grades made = column != null && followsChanges() ? term.inRoomFor(bytes, () -> new Grades(docs, column)) : null;
-        if (made != null) return keep(slot, name, made, true, bytes);
+
+        Grades made = column != null && followsChanges()
+                ? term.build(docs.size(), memory -> new Grades(memory, docs, column))
+                : null;
+        if (made != null) return keep(slot, name, made, true, made.footprint());
         lacked = slot;
         return null;
     }
 
-    private boolean followsChanges() {
-        if (touched == null) touched = notes.follow(LiveSegment.of(segment.reader()));
+    private boolean followsChanges() throws IOException {
+        if (touched == null) touched = term.build(0, memory -> notes.follow(memory, LiveSegment.of(segment.reader())));
         return touched != null;
     }
 
-    private <T> T keep(int slot, Object name, T answers, boolean amendable, long bytes) {
-        notes.keep(slot, name, answers, amendable ? touched : null, bytes);
-        term.onNoted(bytes);
+    private <T> T keep(int slot, Object name, T answers, boolean amendable, Footprint size) {
+        notes.keep(slot, name, answers, amendable ? touched : null, size);
+        term.onNoted(size);
         return answers;
     }
 
-    private long[] judge(Judge judge) throws IOException {
-        long[] verdicts = new long[FixedBitSet.bits2words(docs.size())];
+    private Block judge(Judge judge, Block verdicts) throws IOException {
+        long[] words = new long[POSTINGS_AT_ONCE / Long.SIZE];
         IntsRefBuilder some = ScanBuffers.ofThisThread().sifted;
         for (int first = 0; first < docs.size(); first += POSTINGS_AT_ONCE) {
             some.clear();
             docs.list(first, Math.min(docs.size(), first + POSTINGS_AT_ONCE), some);
-            judge.mark(some.ints(), some.length(), verdicts, first / Long.SIZE);
+            judge.mark(some.ints(), some.length(), words);
+            verdicts.write(first / Byte.SIZE, words, FixedBitSet.bits2words(some.length()));
         }
         return verdicts;
     }
@@ -121,35 +136,34 @@ final class NoteTaker {
                 ? has.term().docs(segment, 0)
                 : null;
         FixedBitSet bits = held == null ? null : held.bits();
-        if (bits != null)
-            return (some, size, verdicts, firstWord) -> markSet(bits.getBits(), some, size, verdicts, firstWord);
+        if (bits != null) return (some, size, verdicts) -> markSet(bits.getBits(), some, size, verdicts);
         Matcher matcher = condition.open(segment, POSTINGS_AT_ONCE);
-        return (some, size, verdicts, firstWord) -> {
+        return (some, size, verdicts) -> {
             int[] passed = ScanBuffers.ofThisThread().spare(size + 1);
             System.arraycopy(some, 0, passed, 0, size);
             passed[matcher.keep(passed, size)] = -1;
-            mark(some, size, passed, verdicts, firstWord);
+            mark(some, size, passed, verdicts);
         };
     }
 
-    private static void markSet(long[] bits, int[] some, int size, long[] verdicts, int firstWord) {
+    private static void markSet(long[] bits, int[] some, int size, long[] verdicts) {
         for (int from = 0; from < size; from += Long.SIZE) {
             long word = 0;
             for (int i = from; i < Math.min(size, from + Long.SIZE); i++)
                 word |= ((bits[some[i] >>> 6] >>> some[i]) & 1) << i;
-            verdicts[firstWord + from / Long.SIZE] = word;
+            verdicts[from / Long.SIZE] = word;
         }
     }
 
-    private void markLive(int[] some, int size, long[] verdicts, int firstWord) {
-        Arrays.fill(verdicts, firstWord, firstWord + FixedBitSet.bits2words(size), -1);
+    private void markLive(int[] some, int size, long[] verdicts) {
+        Arrays.fill(verdicts, 0, FixedBitSet.bits2words(size), -1);
         for (int i = 0; i < size; i++) {
-            if (!position.isLive(some[i])) verdicts[firstWord + i / Long.SIZE] ^= 1L << i;
+            if (!position.isLive(some[i])) verdicts[i / Long.SIZE] ^= 1L << i;
         }
     }
 
     /** Those that passed are some of all, and end with -1. */
-    private static void mark(int[] all, int size, int[] passed, long[] verdicts, int firstWord) {
+    private static void mark(int[] all, int size, int[] passed, long[] verdicts) {
         for (int from = 0, next = 0; from < size; from += Long.SIZE) {
             long word = 0;
             for (int i = from; i < Math.min(size, from + Long.SIZE); i++) {
@@ -157,7 +171,7 @@ final class NoteTaker {
                 word |= same << i;
                 next += (int) same;
             }
-            verdicts[firstWord + from / Long.SIZE] = word;
+            verdicts[from / Long.SIZE] = word;
         }
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.search.match;
 
+import io.sluice.memory.Block;
 import io.sluice.search.column.PackedNumbers;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.term.ChangedPostings;
@@ -22,8 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NotedLead implements Lead {
     /** @param flip all ones if the clause excludes */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Verdicts(long[] bits, long flip, boolean amendable) {}
+    private record Verdicts(Block bits, long flip, boolean amendable) {}
 
     /** @param exact false for a hint, which leaves nothing in doubt */
     private record Range(Grades grades, Grades.Cut cut, boolean exact) {}
@@ -55,7 +55,7 @@ final class NotedLead implements Lead {
         for (Condition clause : others.excluded()) add(clause, false);
         for (MatchHint hint : others.hints()) take(hint);
         if (notes.position.deletedCount() == 0) return;
-        long[] live = notes.live();
+        Block live = notes.live();
         if (live != null) verdicts.add(new Verdicts(live, 0, true));
         (live != null ? unsure : unnoted).addBeingLive();
     }
@@ -73,7 +73,7 @@ final class NotedLead implements Lead {
 
     private void add(Condition clause, boolean wanted) throws IOException {
         NoteKey noteKey = new NoteKey(clause);
-        long[] bits = notes.verdicts(clause, noteKey);
+        Block bits = notes.verdicts(clause, noteKey);
         if (bits == null) {
             unnoted.add(clause, wanted);
             return;
@@ -133,7 +133,7 @@ final class NotedLead implements Lead {
         else Arrays.fill(changed, 0, words, 0);
         System.arraycopy(changed, 0, doubts, 0, words);
         for (Verdicts noted : verdicts) {
-            System.arraycopy(noted.bits, firstWord, marks, 0, words);
+            noted.bits.read((long) Long.BYTES * firstWord, marks, words);
             keep(left, marks, noted.flip, noted.amendable ? changed : ScanBuffers.NO_BITS, words);
         }
         for (Range range : ranges) {

@@ -3,6 +3,8 @@ package io.sluice.search.term;
 import io.sluice.index.reader.Changes;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.index.reader.Mark;
+import io.sluice.memory.Block;
+import io.sluice.memory.OffHeapMemory;
 import io.sluice.search.column.Thresholds;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -16,23 +18,23 @@ public final class ChangedPostings {
     private final PostingList docs;
 
     private final Mark since;
-    private final long[] bits;
+    private final Block bits;
 
     /** The latest checkpoint whose changes it has, or null once it has missed some. */
     private volatile @Nullable Mark through;
     /** Counts that race may be lost. */
     private long checks;
 
-    private ChangedPostings(PostingList docs, Mark since) {
+    private ChangedPostings(OffHeapMemory memory, PostingList docs, Mark since) {
         this.docs = docs;
         this.since = since;
         this.through = since;
-        this.bits = new long[FixedBitSet.bits2words(docs.size())];
+        this.bits = memory.allocate((long) Long.BYTES * FixedBitSet.bits2words(docs.size()));
     }
 
     /** Null if the view is too old for its later changes to be known. */
-    static @Nullable ChangedPostings from(LiveSegment view, PostingList docs) {
-        return view.followChanges() ? new ChangedPostings(docs, view.mark()) : null;
+    static @Nullable ChangedPostings from(OffHeapMemory memory, LiveSegment view, PostingList docs) {
+        return view.followChanges() ? new ChangedPostings(memory, docs, view.mark()) : null;
     }
 
     /** Brings it up to the view, and returns whether it could. */
@@ -57,7 +59,8 @@ public final class ChangedPostings {
             count = changes.copy(first, changed);
             docs.find(changed, 0, count, places);
             for (int i = 0; i < count; i++) {
-                if (places[i] >= 0) bits[places[i] >>> 6] |= 1L << places[i];
+                long at = (long) Long.BYTES * (places[i] >>> 6);
+                if (places[i] >= 0) bits.setLong(at, bits.getLong(at) | 1L << places[i]);
             }
         }
         through = view.mark();
@@ -75,6 +78,6 @@ public final class ChangedPostings {
 
     /** A search takes a copy, since another may set more bits meanwhile. */
     public void copy(int firstWord, int words, long[] copy) {
-        System.arraycopy(bits, firstWord, copy, 0, words);
+        bits.read((long) Long.BYTES * firstWord, copy, words);
     }
 }

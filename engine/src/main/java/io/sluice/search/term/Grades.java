@@ -1,5 +1,7 @@
 package io.sluice.search.term;
 
+import io.sluice.memory.Block;
+import io.sluice.memory.OffHeapMemory;
 import io.sluice.search.column.PackedNumbers;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,9 +19,9 @@ public final class Grades {
 
     private static final int POSTINGS_A_SAMPLE = 16;
     private static final int MOST_SAMPLES = 4_096;
-    private static final int OVERHEAD_BYTES = 160;
+    private static final int OVERHEAD_BYTES = 48 + Block.HEAP_BYTES;
 
-    private final byte[] grades;
+    private final Block grades;
 
     /** The least doc value of each grade, from the first on. */
     private final long[] floors;
@@ -33,9 +35,9 @@ public final class Grades {
         }
     }
 
-    public Grades(PostingList docs, PackedNumbers column) {
+    public Grades(OffHeapMemory memory, PostingList docs, PackedNumbers column) {
         this.floors = floors(sample(docs, column));
-        this.grades = new byte[FixedBitSet.bits2words(docs.size()) * Long.SIZE];
+        this.grades = memory.allocate((long) FixedBitSet.bits2words(docs.size()) * Long.SIZE);
         List<long[]> tree = treeOf(floors);
         IntsRefBuilder some = new IntsRefBuilder();
         long[] codes = new long[Math.min(PostingsBuffer.SIZE, docs.size())];
@@ -69,8 +71,10 @@ public final class Grades {
         for (int i = 0; i < count; i++) values[i] = column.docValue(codes[i]);
         Arrays.fill(below, 0, count, 0);
         for (long[] level : tree) PostingLanes.descend(level, values, count, below);
+        byte[] some = PostingsBuffer.ofThisThread().bytes;
         for (int i = 0; i < count; i++)
-            grades[first + i] = (byte) (codes[i] == PackedNumbers.NO_CODE ? 0 : Math.min(floors.length, below[i] + 1));
+            some[i] = (byte) (codes[i] == PackedNumbers.NO_CODE ? 0 : Math.min(floors.length, below[i] + 1));
+        grades.write(first, some, count);
     }
 
     private static long[] sample(PostingList docs, PackedNumbers column) {
@@ -99,8 +103,8 @@ public final class Grades {
         return Arrays.copyOf(floors, count);
     }
 
-    public static long bytesFor(int postings) {
-        return (long) OVERHEAD_BYTES + postings + (long) Long.BYTES * Math.min(HIGHEST, postings / POSTINGS_A_SAMPLE);
+    public Footprint footprint() {
+        return new Footprint(OVERHEAD_BYTES + (long) Long.BYTES * floors.length, grades.bytes());
     }
 
     /** For doc values, both ends included. */

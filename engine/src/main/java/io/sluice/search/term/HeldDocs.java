@@ -1,5 +1,6 @@
 package io.sluice.search.term;
 
+import io.sluice.memory.OffHeapMemory;
 import io.sluice.search.column.Thresholds;
 import java.io.IOException;
 import java.util.Arrays;
@@ -34,8 +35,9 @@ public final class HeldDocs {
         return new HeldDocs(null, bits);
     }
 
-    static HeldDocs read(PostingsEnum postings, int docFreq, int maxDoc) throws IOException {
-        if (!isCommon(docFreq, maxDoc)) return new HeldDocs(new PostingList(postings, docFreq, maxDoc), NO_BITS);
+    static HeldDocs read(OffHeapMemory memory, PostingsEnum postings, int docFreq, int maxDoc) throws IOException {
+        if (!isCommon(docFreq, maxDoc))
+            return new HeldDocs(new PostingList(memory, postings, docFreq, maxDoc), NO_BITS);
         FixedBitSet bits = new FixedBitSet(maxDoc);
         bits.or(postings);
         return of(bits);
@@ -45,9 +47,15 @@ public final class HeldDocs {
         return docFreq >= maxDoc / Thresholds.size(DOCS_A_POSTING_OF_BITS, 8);
     }
 
+    /** Of either kind of memory. */
     static long bytesFor(int docFreq, int maxDoc) {
-        return OVERHEAD_BYTES
-                + (isCommon(docFreq, maxDoc) ? maxDoc / Byte.SIZE : PostingList.bytesFor(docFreq, maxDoc));
+        return isCommon(docFreq, maxDoc) ? maxDoc / Byte.SIZE : PostingList.bytesFor(docFreq, maxDoc);
+    }
+
+    Footprint footprint() {
+        return list == null
+                ? new Footprint(OVERHEAD_BYTES + bits.length() / Byte.SIZE, 0)
+                : new Footprint(OVERHEAD_BYTES + PostingList.HEAP_BYTES, list.offHeapBytes());
     }
 
     /** Null if it is a list. They must not be changed. */
@@ -60,8 +68,8 @@ public final class HeldDocs {
         return list;
     }
 
-    PostingList asList(int docFreq) throws IOException {
-        return list != null ? list : new PostingList(new BitSetIterator(bits, docFreq), docFreq, bits.length());
+    PostingList asList(OffHeapMemory memory, int docFreq) throws IOException {
+        return list != null ? list : new PostingList(memory, new BitSetIterator(bits, docFreq), docFreq, bits.length());
     }
 
     public boolean has(int doc) {

@@ -1,5 +1,7 @@
 package io.sluice.search.term;
 
+import io.sluice.memory.Block;
+import io.sluice.memory.OffHeapMemory;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
@@ -19,13 +21,14 @@ import org.jspecify.annotations.Nullable;
 public final class HeldImpacts {
     static final int MAX_FREQ = 0xFF;
 
-    private static final int OVERHEAD_BYTES = 192;
+    private static final int HEAP_BYTES = 24 + Block.HEAP_BYTES;
 
     private final HeldDocs docs;
-    /** The frequency is the high byte. */
-    private final char[] impacts;
-    /** If the documents are bits, how many come before each word of them. */
-    private final int[] before;
+    /** Two bytes for each, of which the frequency is the high one. */
+    private final Block impacts;
+
+    /** If the documents are bits, from this offset on the block says how many come before each word of them. */
+    private final long before;
 
     /** Those of the term's field. */
     @FunctionalInterface
@@ -45,19 +48,27 @@ public final class HeldImpacts {
         }
     }
 
-    private HeldImpacts(HeldDocs docs, char[] impacts) {
+    private HeldImpacts(OffHeapMemory memory, HeldDocs docs, char[] each) {
         this.docs = docs;
-        this.impacts = impacts;
+        this.impacts = memory.allocate(bytesFor(docs, each.length));
+        this.before = bytesOfImpacts(each.length);
+        impacts.write(0, each, each.length);
         FixedBitSet bits = docs.bits();
-        long[] words = bits == null ? new long[0] : bits.getBits();
-        this.before = new int[words.length];
-        for (int i = 1; i < words.length; i++) before[i] = before[i - 1] + Long.bitCount(words[i - 1]);
+        if (bits == null) return;
+        long[] words = bits.getBits();
+        int[] counts = new int[words.length];
+        for (int i = 1; i < words.length; i++) counts[i] = counts[i - 1] + Long.bitCount(words[i - 1]);
+        impacts.write(before, counts, counts.length);
+    }
+
+    private static long bytesOfImpacts(int docFreq) {
+        return (long) Character.BYTES * Long.SIZE * FixedBitSet.bits2words(docFreq);
     }
 
     /** Null if a document has the term more than {@link #MAX_FREQ} times. */
-    static @Nullable HeldImpacts read(HeldDocs docs, PostingsEnum postings, int docFreq, Norms lengths)
-            throws IOException {
-        char[] impacts = new char[FixedBitSet.bits2words(docFreq) * Long.SIZE];
+    static @Nullable HeldImpacts read(
+            OffHeapMemory memory, HeldDocs docs, PostingsEnum postings, int docFreq, Norms lengths) throws IOException {
+        char[] impacts = new char[docFreq];
         DocAndFloatFeatureBuffer some = new DocAndFloatFeatureBuffer();
         long[] norms = {};
         postings.nextDoc();
@@ -71,14 +82,16 @@ public final class HeldImpacts {
                 impacts[count + i] = (char) ((freq << Byte.SIZE) | ((int) norms[i] & 0xFF));
             }
         }
-        return new HeldImpacts(docs, impacts);
+        return new HeldImpacts(memory, docs, impacts);
     }
 
     static long bytesFor(HeldDocs docs, int docFreq) {
         FixedBitSet bits = docs.bits();
-        return OVERHEAD_BYTES
-                + (long) Character.BYTES * docFreq
-                + (bits == null ? 0 : (long) Integer.BYTES * bits.getBits().length);
+        return bytesOfImpacts(docFreq) + (bits == null ? 0 : (long) Integer.BYTES * bits.getBits().length);
+    }
+
+    Footprint footprint() {
+        return new Footprint(HEAP_BYTES, impacts.bytes());
     }
 
     /** Scores some ascending documents, and gives {@code absent} to those that lack the term. */
@@ -105,7 +118,7 @@ public final class HeldImpacts {
 
     private void unpack(int[] places, int count, float[] freqs, long[] norms) {
         for (int i = 0; i < count; i++) {
-            char impact = impacts[places[i]];
+            char impact = impacts.getChar((long) Character.BYTES * places[i]);
             freqs[i] = impact >>> Byte.SIZE;
             norms[i] = (byte) impact;
         }
@@ -122,7 +135,8 @@ public final class HeldImpacts {
         for (int i = 0; i < count; i++) {
             int doc = wanted[from + i];
             long through = words[doc >>> 6] << ~doc;
-            places[i] = (before[doc >>> 6] + Long.bitCount(through) - 1) | (int) (~through >> 63);
+            places[i] = (impacts.getInt(before + (long) Integer.BYTES * (doc >>> 6)) + Long.bitCount(through) - 1)
+                    | (int) (~through >> 63);
         }
     }
 

@@ -1,5 +1,7 @@
 package io.sluice.search.term;
 
+import io.sluice.memory.Block;
+import java.lang.ref.Reference;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -11,6 +13,7 @@ import jdk.incubator.vector.VectorSpecies;
 import org.apache.lucene.util.Constants;
 
 /** The loops over postings that take a vector at a time. Each is a method of its own, since a vector that leaves one becomes an object. */
+@SuppressWarnings("ReachabilityFenceUsage") // Nothing is read after a throw, and a finally would stop inlining.
 final class PostingLanes {
     private static final VectorShape SHAPE =
             VectorShape.forBitSize(Math.clamp(IntVector.SPECIES_PREFERRED.vectorBitSize(), 128, 512));
@@ -36,49 +39,66 @@ final class PostingLanes {
 
     private PostingLanes() {}
 
+    /** The low bits of the document at that place of a {@link PostingList}. */
+    static char low(Block list, int place) {
+        return list.getChar((long) Character.BYTES * place);
+    }
+
+    /** An entry of one of its directories, which begins at that offset. */
+    static int entry(Block list, int directory, int index) {
+        return list.getInt(directory + (long) Integer.BYTES * index);
+    }
+
+    private static long vectorAt(Block list, int place) {
+        return list.address((long) Character.BYTES * place, SHORTS.vectorByteSize());
+    }
+
     /** See {@link PostingList#find}. */
-    static void find(char[] lows, int[] buckets, int shift, int[] docs, int from, int count, int[] places) {
+    static void find(Block list, int buckets, int shift, int[] docs, int from, int count, int[] places) {
         for (int i = 0; i < count; i++) {
             int doc = docs[from + i];
-            int place = buckets[doc >>> shift];
-            int end = buckets[(doc >>> shift) + 1];
+            int place = entry(list, buckets, doc >>> shift);
+            int end = entry(list, buckets, (doc >>> shift) + 1);
             for (int left = end - place; left > PADDING; left -= left >>> 1)
-                place += (left >>> 1) & ((lows[place + (left >>> 1)] - (char) doc - 1) >> 31);
-            int lane = ShortVector.fromCharArray(SHORTS, lows, place)
+                place += (left >>> 1) & ((low(list, place + (left >>> 1)) - (char) doc - 1) >> 31);
+            int lane = ShortVector.fromMemorySegment(SHORTS, Block.MEMORY, vectorAt(list, place), Block.ORDER)
                     .compare(VectorOperators.EQ, (short) doc)
                     .firstTrue();
             place += lane;
             places[i] = place | (((end - 1 - place) | (PADDING - 1 - lane)) >> 31);
         }
+        Reference.reachabilityFence(list);
     }
 
     /**
      * The same for ascending documents. In an ordered shard most postings are in a few long buckets, where the next document is in
      * the vector that had the last, or soon after it.
      */
-    static void findAscending(char[] lows, int[] buckets, int shift, int[] docs, int from, int count, int[] places) {
+    static void findAscending(Block list, int buckets, int shift, int[] docs, int from, int count, int[] places) {
         for (int i = 0, first = 0; i < count; i++) {
             int doc = docs[from + i];
-            int end = buckets[(doc >>> shift) + 1];
-            first = Math.max(first, buckets[doc >>> shift]);
-            while (end - first > PADDING && lows[first + PADDING - 1] < (char) doc)
-                first += end - first > LEAP && lows[first + LEAP - 1] < (char) doc ? LEAP : PADDING;
-            int lane = ShortVector.fromCharArray(SHORTS, lows, first)
+            int end = entry(list, buckets, (doc >>> shift) + 1);
+            first = Math.max(first, entry(list, buckets, doc >>> shift));
+            while (end - first > PADDING && low(list, first + PADDING - 1) < (char) doc)
+                first += end - first > LEAP && low(list, first + LEAP - 1) < (char) doc ? LEAP : PADDING;
+            int lane = ShortVector.fromMemorySegment(SHORTS, Block.MEMORY, vectorAt(list, first), Block.ORDER)
                     .compare(VectorOperators.EQ, (short) doc)
                     .firstTrue();
             places[i] = (first + lane) | (((end - 1 - first - lane) | (PADDING - 1 - lane)) >> 31);
         }
+        Reference.reachabilityFence(list);
     }
 
     /** Writes whole documents, each so far from its place. It may write a vector's length past the last. */
-    static void widen(char[] lows, int first, int end, int high, int[] docs, int offset) {
+    static void widen(Block list, int first, int end, int high, int[] docs, int offset) {
         for (int place = first; place < end; place += INTS.length()) {
-            ((IntVector) ShortVector.fromCharArray(A_SHORT_AN_INT, lows, place)
+            ((IntVector) ShortVector.fromMemorySegment(A_SHORT_AN_INT, Block.MEMORY, vectorAt(list, place), Block.ORDER)
                             .convertShape(VectorOperators.S2I, INTS, 0))
                     .and(Character.MAX_VALUE)
                     .or(high)
                     .intoArray(docs, offset + place);
         }
+        Reference.reachabilityFence(list);
     }
 
     /** Closes up the documents whose bits are set. */
@@ -106,11 +126,12 @@ final class PostingLanes {
     }
 
     /** Makes a bit for each unsigned byte, which is set if that is from {@code least} to {@code least + span}. */
-    static void markWithin(byte[] grades, int firstWord, int words, int least, int span, long[] marks) {
-        for (int i = 0, at = firstWord * Long.SIZE; i < words; i++, at += Long.SIZE) {
+    static void markWithin(Block grades, int firstWord, int words, int least, int span, long[] marks) {
+        long at = grades.address((long) firstWord * Long.SIZE, (long) words * Long.SIZE);
+        for (int i = 0; i < words; i++, at += Long.SIZE) {
             long inside = 0;
             for (int bit = 0; bit < Long.SIZE; bit += BYTES.length()) {
-                inside |= ByteVector.fromArray(BYTES, grades, at + bit)
+                inside |= ByteVector.fromMemorySegment(BYTES, Block.MEMORY, at + bit, Block.ORDER)
                                 .sub((byte) least)
                                 .compare(VectorOperators.ULE, (byte) span)
                                 .toLong()
@@ -118,15 +139,19 @@ final class PostingLanes {
             }
             marks[i] = inside;
         }
+        Reference.reachabilityFence(grades);
     }
 
     /** Makes a bit for each of some {@link HeldImpacts}, which is set if its norm is no higher than a table has for its frequency. */
-    static void markReaching(char[] impacts, int firstWord, int words, short[] highestNorms, int last, long[] marks) {
+    static void markReaching(Block impacts, int firstWord, int words, short[] highestNorms, int last, long[] marks) {
         ShortVector table = ShortVector.fromArray(SHORTS, highestNorms, 0);
-        for (int i = 0, at = firstWord * Long.SIZE; i < words; i++, at += Long.SIZE) {
+        long wordBytes = Long.SIZE * Character.BYTES;
+        long at = impacts.address(firstWord * wordBytes, words * wordBytes);
+        for (int i = 0; i < words; i++, at += wordBytes) {
             long reaching = 0;
             for (int bit = 0; bit < Long.SIZE; bit += SHORTS.length()) {
-                ShortVector some = ShortVector.fromCharArray(SHORTS, impacts, at + bit);
+                ShortVector some = ShortVector.fromMemorySegment(
+                        SHORTS, Block.MEMORY, at + (long) Character.BYTES * bit, Block.ORDER);
                 ShortVector highest = some.lanewise(VectorOperators.LSHR, Byte.SIZE)
                         .min((short) last)
                         .selectFrom(table);
@@ -137,5 +162,6 @@ final class PostingLanes {
             }
             marks[i] = reaching;
         }
+        Reference.reachabilityFence(impacts);
     }
 }

@@ -1,5 +1,7 @@
 package io.sluice.search.term;
 
+import io.sluice.memory.Block;
+import io.sluice.memory.OffHeapMemory;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -23,33 +25,49 @@ public final class PostingList {
     /** Finding so many documents by the directory costs as much as one bisection. */
     private static final int DOCS_A_SEARCH = 16;
 
-    private static final int OVERHEAD_BYTES = 160;
+    static final int HEAP_BYTES = 40 + Block.HEAP_BYTES;
 
-    private final char[] lows;
+    /** The low bits of each document, and then the directories. */
+    private final Block block;
+
     private final int size;
     private final int maxDoc;
     private final int shift;
 
-    // Where each begins, and then where the last ends.
-    private final int[] buckets;
-    private final int[] chunks;
+    // The offsets of the directories. Each says where every part begins, and then where the last ends.
+    private final int buckets;
+    private final int chunks;
 
     /** The iterator has just so many. */
-    PostingList(DocIdSetIterator docs, int size, int maxDoc) throws IOException {
+    PostingList(OffHeapMemory memory, DocIdSetIterator docs, int size, int maxDoc) throws IOException {
         this.size = size;
         this.maxDoc = maxDoc;
         this.shift = shiftFor(size, maxDoc);
-        this.lows = new char[size + PostingLanes.PADDING];
-        this.buckets = new int[(maxDoc >>> shift) + 2];
+        this.block = memory.allocate(bytesFor(size, maxDoc));
+        char[] lows = new char[size];
+        int[] starts = new int[entriesFor(maxDoc, shift)];
         for (int place = 0; place < size; place++) {
             int doc = docs.nextDoc();
             lows[place] = (char) doc;
-            buckets[(doc >>> shift) + 1] = place + 1;
+            starts[(doc >>> shift) + 1] = place + 1;
         }
-        for (int i = 1; i < buckets.length; i++) buckets[i] = Math.max(buckets[i], buckets[i - 1]);
-        this.chunks = shift == CHUNK_SHIFT ? buckets : new int[(maxDoc >>> CHUNK_SHIFT) + 2];
-        for (int i = 0; i < chunks.length; i++)
-            chunks[i] = buckets[Math.min(buckets.length - 1, i << (CHUNK_SHIFT - shift))];
+        for (int i = 1; i < starts.length; i++) starts[i] = Math.max(starts[i], starts[i - 1]);
+        this.buckets = Math.toIntExact(bytesOfLows(size));
+        block.write(0, lows, size);
+        block.write(buckets, starts, starts.length);
+        this.chunks = shift == CHUNK_SHIFT ? buckets : Math.addExact(buckets, Integer.BYTES * starts.length);
+        int[] startsOfChunks = new int[entriesFor(maxDoc, CHUNK_SHIFT)];
+        for (int i = 0; i < startsOfChunks.length; i++)
+            startsOfChunks[i] = starts[Math.min(starts.length - 1, i << (CHUNK_SHIFT - shift))];
+        block.write(chunks, startsOfChunks, startsOfChunks.length);
+    }
+
+    private static int entriesFor(int maxDoc, int shift) {
+        return (maxDoc >>> shift) + 2;
+    }
+
+    private static long bytesOfLows(int size) {
+        return Math.ceilDiv(size + PostingLanes.PADDING, 2) * (long) Integer.BYTES;
     }
 
     private static int shiftFor(int size, int maxDoc) {
@@ -59,8 +77,20 @@ public final class PostingList {
 
     static long bytesFor(int size, int maxDoc) {
         int shift = shiftFor(size, maxDoc);
-        long entries = (long) (maxDoc >>> shift) + (shift == CHUNK_SHIFT ? 0 : maxDoc >>> CHUNK_SHIFT);
-        return OVERHEAD_BYTES + (long) Character.BYTES * size + Integer.BYTES * entries;
+        long entries = (long) entriesFor(maxDoc, shift) + (shift == CHUNK_SHIFT ? 0 : entriesFor(maxDoc, CHUNK_SHIFT));
+        return bytesOfLows(size) + Integer.BYTES * entries;
+    }
+
+    long offHeapBytes() {
+        return block.bytes();
+    }
+
+    private char low(int place) {
+        return PostingLanes.low(block, place);
+    }
+
+    private int startOfChunk(int chunk) {
+        return PostingLanes.entry(block, chunks, chunk);
     }
 
     public int size() {
@@ -79,31 +109,39 @@ public final class PostingList {
     }
 
     private int search(int doc) {
-        return Arrays.binarySearch(lows, buckets[doc >>> shift], buckets[(doc >>> shift) + 1], (char) doc);
+        int place = PostingLanes.entry(block, buckets, doc >>> shift);
+        for (int end = PostingLanes.entry(block, buckets, (doc >>> shift) + 1); place < end; ) {
+            int middle = (place + end) >>> 1;
+            char low = low(middle);
+            if (low == (char) doc) return middle;
+            if (low < (char) doc) place = middle + 1;
+            else end = middle;
+        }
+        return ~place;
     }
 
     /** Adds them to a window that begins at {@code from}, and is no longer than a chunk. Returns the next document. */
     int addTo(FixedBitSet window, int from, int to) {
         int end = placeOf(to);
-        for (int place = placeOf(from); place < end; place++) window.set((char) (lows[place] - from));
+        for (int place = placeOf(from); place < end; place++) window.set((char) (low(place) - from));
         return docAt(end);
     }
 
     /** Past the last, the end of the segment. */
     public int docAt(long place) {
-        return place >= size ? maxDoc : (chunkOf((int) place) << CHUNK_SHIFT) | lows[(int) place];
+        return place >= size ? maxDoc : (chunkOf((int) place) << CHUNK_SHIFT) | low((int) place);
     }
 
     private int chunkOf(int place) {
         int chunk = 0;
-        for (int left = chunks.length - 1; left > 1; left -= left >>> 1)
-            chunk += chunks[chunk + (left >>> 1)] <= place ? left >>> 1 : 0;
+        for (int left = entriesFor(maxDoc, CHUNK_SHIFT) - 1; left > 1; left -= left >>> 1)
+            chunk += startOfChunk(chunk + (left >>> 1)) <= place ? left >>> 1 : 0;
         return chunk;
     }
 
     /** Gives the place of each of so many documents, which may be in any order, or -1 if it is not here. */
     void find(int[] docs, int from, int count, int[] places) {
-        PostingLanes.find(lows, buckets, shift, docs, from, count, places);
+        PostingLanes.find(block, buckets, shift, docs, from, count, places);
     }
 
     /** The same for ascending ones. If it has far fewer among them, as most spellings of a word do, it looks for its own there. */
@@ -121,7 +159,7 @@ public final class PostingList {
                 return;
             }
         }
-        PostingLanes.findAscending(lows, buckets, shift, docs, from, count, places);
+        PostingLanes.findAscending(block, buckets, shift, docs, from, count, places);
     }
 
     /** Appends the documents from one place up to another. */
@@ -130,8 +168,8 @@ public final class PostingList {
         int offset = out.length() - first;
         out.grow(offset + end + 2 * Long.SIZE);
         for (int chunk = chunkOf(first), place = first; place < end; chunk++) {
-            int next = Math.min(end, chunks[chunk + 1]);
-            if (next > place) PostingLanes.widen(lows, place, next, chunk << CHUNK_SHIFT, out.ints(), offset);
+            int next = Math.min(end, startOfChunk(chunk + 1));
+            if (next > place) PostingLanes.widen(block, place, next, chunk << CHUNK_SHIFT, out.ints(), offset);
             place = next;
         }
         out.setLength(offset + end);
@@ -159,8 +197,8 @@ public final class PostingList {
         for (int i = 0; i < words; i++) {
             for (long rest = mask[i]; rest != 0; rest &= rest - 1) {
                 int place = first + i * Long.SIZE + Long.numberOfTrailingZeros(rest);
-                while (chunks[chunk + 1] <= place) chunk++;
-                docs[at++] = (chunk << CHUNK_SHIFT) | lows[place];
+                while (startOfChunk(chunk + 1) <= place) chunk++;
+                docs[at++] = (chunk << CHUNK_SHIFT) | low(place);
             }
         }
     }

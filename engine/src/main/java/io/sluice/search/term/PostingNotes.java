@@ -1,6 +1,8 @@
 package io.sluice.search.term;
 
 import io.sluice.index.reader.LiveSegment;
+import io.sluice.memory.Block;
+import io.sluice.memory.OffHeapMemory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -16,15 +18,15 @@ public final class PostingNotes {
     /** A new question takes a slot with no note, unless so many draws find none. */
     private static final int DRAWS = 4;
 
-    private static final int OVERHEAD_BYTES = 560;
+    private static final int OVERHEAD_BYTES = 560 + Block.HEAP_BYTES;
 
     /** @param touched says where it may be out of date, or is null if it never is */
     private record Note(
-            Object question, Object answers, @Nullable ChangedPostings touched, long bytes) {}
+            Object question, Object answers, @Nullable ChangedPostings touched, Footprint footprint) {}
 
     private final PostingList docs;
-    private final long ownBytes;
-    private volatile long noteBytes;
+    private final Footprint own;
+    private volatile Footprint footprint;
 
     /** For each slot the hash of its question, and then for each what searches have spent on it, in postings. */
     private final int[] asked = new int[2 * SLOTS];
@@ -32,10 +34,12 @@ public final class PostingNotes {
     private final AtomicReferenceArray<@Nullable Note> notes = new AtomicReferenceArray<>(SLOTS);
     private volatile @Nullable ChangedPostings touched;
 
-    /** @param listBytes zero if the list is counted elsewhere */
-    PostingNotes(PostingList docs, long listBytes) {
+    /** @param ownsList false if that is counted elsewhere */
+    PostingNotes(PostingList docs, boolean ownsList) {
         this.docs = docs;
-        this.ownBytes = OVERHEAD_BYTES + listBytes + docs.size() / Byte.SIZE;
+        this.own = new Footprint(OVERHEAD_BYTES, docs.size() / Byte.SIZE)
+                .plus(ownsList ? new Footprint(PostingList.HEAP_BYTES, docs.offHeapBytes()) : Footprint.NONE);
+        this.footprint = own;
     }
 
     public PostingList docs() {
@@ -61,9 +65,9 @@ public final class PostingNotes {
     }
 
     /** The same, before a note is made that a change can outdate. It begins to follow changes if it does not yet. */
-    public @Nullable ChangedPostings follow(LiveSegment view) {
+    public @Nullable ChangedPostings follow(OffHeapMemory memory, LiveSegment view) {
         synchronized (this) {
-            if (touched == null) touched = ChangedPostings.from(view, docs);
+            if (touched == null) touched = ChangedPostings.from(memory, view, docs);
         }
         return touchedAt(view);
     }
@@ -104,18 +108,18 @@ public final class PostingNotes {
 
     /** Tell the term afterwards, with {@link ShardTerm#onNoted}. */
     public synchronized void keep(
-            int slot, Object question, Object answers, @Nullable ChangedPostings known, long bytes) {
-        notes.set(slot, new Note(question, answers, known, bytes));
-        long all = 0;
+            int slot, Object question, Object answers, @Nullable ChangedPostings known, Footprint size) {
+        notes.set(slot, new Note(question, answers, known, size));
+        Footprint all = own;
         for (int i = 0; i < SLOTS; i++) {
             Note note = notes.get(i);
-            if (note != null) all += note.bytes;
+            if (note != null) all = all.plus(note.footprint);
         }
-        noteBytes = all;
+        footprint = all;
     }
 
     /** At most. */
-    long bytes() {
-        return ownBytes + noteBytes;
+    Footprint footprint() {
+        return footprint;
     }
 }

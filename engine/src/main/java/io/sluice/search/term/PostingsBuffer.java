@@ -10,6 +10,7 @@ final class PostingsBuffer {
     final int[] owners = new int[SIZE];
     final float[] freqs = new float[SIZE];
     final long[] norms = new long[SIZE];
+    final byte[] bytes = new byte[SIZE];
 
     private PostingsBuffer() {}
 

@@ -44,12 +44,12 @@ record PostingsLoader(
     }
 
     private void readDocs(int maxDoc, IOFunction<Integer, PostingsEnum> postings) throws IOException {
-        long bytes = HeldDocs.bytesFor(here.docFreq, maxDoc);
-        HeldDocs read =
-                entry.read(bytes, () -> HeldDocs.read(postings.apply((int) PostingsEnum.NONE), here.docFreq, maxDoc));
+        HeldDocs read = entry.build(
+                HeldDocs.bytesFor(here.docFreq, maxDoc),
+                memory -> HeldDocs.read(memory, postings.apply((int) PostingsEnum.NONE), here.docFreq, maxDoc));
         if (read == null) return;
-        here.hold(read, bytes);
-        entry.onGrown(Math.clamp(bytes, 0, Integer.MAX_VALUE));
+        here.hold(read, read.footprint());
+        entry.onGrown(read.footprint());
     }
 
     private HeldImpacts.Norms normsOf(HeldNorms all, LeafReader segment) throws IOException {
@@ -61,13 +61,14 @@ record PostingsLoader(
     private void readImpacts(HeldDocs docs, HeldImpacts.Norms lengths, IOFunction<Integer, PostingsEnum> postings)
             throws IOException {
         long bytes = HeldImpacts.bytesFor(docs, here.docFreq);
-        HeldImpacts read = entry.read(bytes, () -> {
-            HeldImpacts all = HeldImpacts.read(docs, postings.apply((int) PostingsEnum.FREQS), here.docFreq, lengths);
+        HeldImpacts read = entry.build(bytes, memory -> {
+            HeldImpacts all =
+                    HeldImpacts.read(memory, docs, postings.apply((int) PostingsEnum.FREQS), here.docFreq, lengths);
             here.tooFrequent = all == null;
             return all;
         });
         if (read == null) return;
-        here.hold(read, bytes);
-        entry.onGrown(Math.clamp(bytes, 0, Integer.MAX_VALUE));
+        here.hold(read);
+        entry.onGrown(read.footprint());
     }
 }

@@ -23,7 +23,10 @@ final class SegmentTerm {
     /** Whether some frequency is too high for impacts to be held. */
     boolean tooFrequent;
 
-    private volatile long heldBytes;
+    // Of its documents and impacts.
+    private long heapBytes;
+    private long offHeapBytes;
+
     private boolean reading;
 
     SegmentTerm(SegmentSlot segmentSlot, @Nullable TermState state, int docFreq, long totalTermFreq) {
@@ -44,20 +47,27 @@ final class SegmentTerm {
         reading = false;
     }
 
-    long heldBytes() {
+    /** It may lack what another thread has just added. */
+    Footprint footprint() {
         PostingNotes noted = notes;
-        return heldBytes + (noted == null ? 0 : noted.bytes());
+        Footprint held = new Footprint(heapBytes, offHeapBytes);
+        return noted == null ? held : held.plus(noted.footprint());
     }
 
-    synchronized void hold(HeldDocs read, long bytes) {
+    synchronized void hold(HeldDocs read, Footprint size) {
         if (docs != null) return;
+        count(size);
         docs = read;
-        heldBytes += bytes;
     }
 
-    synchronized void hold(HeldImpacts read, long bytes) {
+    synchronized void hold(HeldImpacts read) {
         if (impacts != null) return;
+        count(read.footprint());
         impacts = read;
-        heldBytes += bytes;
+    }
+
+    private void count(Footprint more) {
+        heapBytes += more.heapBytes();
+        offHeapBytes += more.offHeapBytes();
     }
 }

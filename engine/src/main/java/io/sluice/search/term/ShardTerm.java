@@ -3,6 +3,7 @@ package io.sluice.search.term;
 import io.sluice.index.amendment.TermBits;
 import io.sluice.index.document.BooleanTerms;
 import io.sluice.index.reader.LiveSegment;
+import io.sluice.memory.OffHeapMemory;
 import io.sluice.search.column.Thresholds;
 import io.sluice.search.plan.ShardPlan;
 import io.sluice.search.plan.Technique.Cache;
@@ -18,7 +19,7 @@ import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.IOSupplier;
+import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A term in one checkpoint of a shard. It looks in a segment only when asked about it. Any thread may call it. */
@@ -109,7 +110,7 @@ public final class ShardTerm {
         if (dictionary.seekExact(term.bytes())) {
             known = new SegmentTerm(
                     segmentSlot, dictionary.termState(), dictionary.docFreq(), dictionary.totalTermFreq());
-            if (dictionary instanceof TermBits own) known.hold(HeldDocs.of(own.bits()), 0);
+            if (dictionary instanceof TermBits own) known.hold(HeldDocs.of(own.bits()), Footprint.NONE);
         }
         field.giveBack(segment, dictionary);
         return known;
@@ -248,21 +249,21 @@ public final class ShardTerm {
         long bytes = docs.list() != null
                 ? 0
                 : PostingList.bytesFor(here.docFreq, segment.reader().maxDoc());
-        PostingList list = entry.read(bytes, () -> docs.asList(here.docFreq));
+        PostingList list = entry.build(bytes, memory -> docs.asList(memory, here.docFreq));
         if (list == null) return null;
-        PostingNotes made = new PostingNotes(list, bytes);
+        PostingNotes made = new PostingNotes(list, docs.list() == null);
         here.notes = made;
-        onNoted(made.bytes());
+        onNoted(made.footprint());
         return made;
     }
 
-    /** For a large note. Null if there is no room for so many bytes. */
-    public <T> @Nullable T inRoomFor(long bytes, IOSupplier<@Nullable T> maker) throws IOException {
-        return entry == null ? null : entry.read(bytes, maker);
+    /** Makes a note of about so many bytes. Null if there is no room. */
+    public <T> @Nullable T build(long bytes, IOFunction<OffHeapMemory, @Nullable T> maker) throws IOException {
+        return entry == null ? null : entry.build(bytes, maker);
     }
 
-    public void onNoted(long bytes) {
-        if (entry != null) entry.onGrown(Math.clamp(bytes, 0, Integer.MAX_VALUE));
+    public void onNoted(Footprint more) {
+        if (entry != null) entry.onGrown(more);
     }
 
     /** For a Lucene query of the term, which then looks in no dictionary. */

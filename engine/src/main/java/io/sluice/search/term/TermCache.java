@@ -4,6 +4,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
+import io.sluice.memory.OffHeapCache;
+import io.sluice.memory.OffHeapMemory;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,12 +15,12 @@ import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.util.IOSupplier;
+import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Where recently searched terms are in each segment, and the postings of those that are much read. It holds no segment open. Any thread may call it. */
 public final class TermCache {
-    private static final int BYTES_AN_ENTRY = 200;
+    private static final int BYTES_AN_ENTRY = 264;
 
     private static final int MAX_SHARDS = 1_024;
     private static final int USES_A_NOTE = 8;
@@ -32,14 +34,17 @@ public final class TermCache {
 
     private record Key(SegmentSlots index, Term term) {}
 
+    /** What the cache takes an entry to weigh, which leaves it room to grow. */
+    private record Weighed(Entry entry, long heapBytes, long offHeapBytes) implements OffHeapCache.Value {}
+
     /** A term in all of an index's shards. It is changed in place, which costs far less than a write to the cache. */
     final class Entry extends TermLocations {
         private final Key key;
-        /** What the cache takes it to weigh, which leaves it room to grow. */
-        private volatile long weight;
+        private volatile Weighed weighed = new Weighed(this, 0, 0);
 
         // Changes that race may be lost until it is next weighed.
-        private long spareBytes;
+        private long spareHeapBytes;
+        private long spareOffHeapBytes;
         private int largeDepartures;
         private int uses;
 
@@ -53,32 +58,51 @@ public final class TermCache {
         }
 
         @Override
-        void onGrown(int bytes) {
-            spareBytes -= bytes;
-            if (spareBytes < 0) weigh();
+        void onGrown(Footprint more) {
+            spareHeapBytes -= more.heapBytes();
+            spareOffHeapBytes -= more.offHeapBytes();
+            if (spareHeapBytes < 0 || spareOffHeapBytes < 0) weigh();
         }
 
-        /** Null if there is no room for so many bytes. Call {@link #weigh} once they are held. */
-        <T> @Nullable T read(long bytes, IOSupplier<@Nullable T> reader) throws IOException {
-            if (bytes < LARGE_BYTES) return reader.get();
-            if (weight + bytes > terms.limitBytes() / LEAST_TERMS) return null;
-            try (HeapCache.Room room = terms.roomToBuild(bytes)) {
-                return room == null ? null : reader.get();
+        /** Null if there is no room for about so many bytes, which may pass through the heap. Call {@link #onGrown} once they are held. */
+        <T> @Nullable T build(long bytes, IOFunction<OffHeapMemory, @Nullable T> builder) throws IOException {
+            try {
+                if (bytes < LARGE_BYTES) return builder.apply(offHeap);
+                long held = weighed.heapBytes + weighed.offHeapBytes;
+                if (held + bytes > Math.min(terms.heapLimitBytes(), offHeap.bytesForCaches()) / LEAST_TERMS)
+                    return null;
+                try (HeapCache.Room room = terms.roomInHeap(bytes)) {
+                    return room == null ? null : builder.apply(offHeap);
+                }
+            } catch (OffHeapMemory.Full _) {
+                return null;
             }
         }
 
         void weigh() {
             largeDepartures = key.index.largeDepartures();
-            long bytes = tidy() + BYTES_AN_ENTRY + key.term.bytes().length;
-            if (bytes > weight || bytes <= (weight - MOST_SPARE_BYTES) / 2) {
-                weight = bytes + bytes / 16 + Math.min(MOST_SPARE_BYTES, SPARE_BYTES + bytes / 2);
-                terms.put(key, this);
+            Footprint now = tidy().plus(new Footprint(BYTES_AN_ENTRY + key.term.bytes().length, 0));
+            Weighed known = weighed;
+            if (!suits(known.heapBytes, now.heapBytes()) || !suits(known.offHeapBytes, now.offHeapBytes())) {
+                known = new Weighed(this, withSpare(now.heapBytes()), withSpare(now.offHeapBytes()));
+                weighed = known;
+                terms.put(key, known);
             }
-            spareBytes = weight - bytes;
+            spareHeapBytes = known.heapBytes - now.heapBytes();
+            spareOffHeapBytes = known.offHeapBytes - now.offHeapBytes();
+        }
+
+        private static boolean suits(long weight, long bytes) {
+            return bytes <= weight && bytes > (weight - MOST_SPARE_BYTES) / 2;
+        }
+
+        private static long withSpare(long bytes) {
+            return bytes + bytes / 16 + Math.min(MOST_SPARE_BYTES, SPARE_BYTES + bytes / 2);
         }
     }
 
-    private final HeapCache<Key, Entry> terms;
+    private final OffHeapCache<Key, Weighed> terms;
+    private final OffHeapMemory offHeap;
     private final Vocabularies vocabularies;
 
     final HeldNorms norms;
@@ -100,7 +124,8 @@ public final class TermCache {
         this.vocabularies = new Vocabularies(memory);
         this.norms = new HeldNorms(memory);
 
-        this.terms = memory.cache("terms", memory.heapBytes() / 3, (_, entry) -> entry.weight);
+        this.terms = memory.offHeapCache("terms", memory.heapBytes() / 3, (_, _) -> {});
+        this.offHeap = memory.offHeap();
     }
 
     /** For one search of the index that has this id. */
@@ -119,7 +144,8 @@ public final class TermCache {
 
     Entry of(SegmentSlots index, Term term) {
         Key key = new Key(index, term);
-        Entry entry = terms.peek(key);
+        Weighed known = terms.peek(key);
+        Entry entry = known == null ? null : known.entry;
         if (entry != null && entry.notesThisUse()) terms.getIfPresent(key);
         if (entry != null && entry.largeDepartures == index.largeDepartures()) return entry;
         if (entry == null) entry = new Entry(key);

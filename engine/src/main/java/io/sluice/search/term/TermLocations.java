@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * segments. Any thread may call it, and a race only makes a segment be asked again.
  */
 class TermLocations {
-    private static final int BYTES_A_FIND = 144;
+    private static final int BYTES_A_FIND = 152;
     /** A reference, and a share of a closed segment's slot. */
     private static final int BYTES_A_SEAT = 12;
 
@@ -35,21 +35,27 @@ class TermLocations {
         }
         all[number] = term;
         int bytes = BYTES_A_SEAT * (all.length - before) + (term.docFreq == 0 ? 0 : BYTES_A_FIND);
-        if (bytes > 0) onGrown(bytes);
+        if (bytes > 0) onGrown(new Footprint(bytes, 0));
     }
 
-    void onGrown(int bytes) {}
+    void onGrown(Footprint more) {}
 
     /** Lets go of the segments that have closed, and returns what the rest takes. */
-    final long tidy() {
+    final Footprint tidy() {
         @Nullable SegmentTerm[] all = found;
         long bytes = (long) BYTES_A_SEAT * all.length;
+        long offHeapBytes = 0;
         for (int i = 0; i < all.length; i++) {
             SegmentTerm term = all[i];
             if (term == null) continue;
-            if (term.segmentSlot.vacated) all[i] = null;
-            else if (term.docFreq > 0) bytes += BYTES_A_FIND + term.heldBytes();
+            if (term.segmentSlot.vacated) {
+                all[i] = null;
+            } else if (term.docFreq > 0) {
+                Footprint held = term.footprint();
+                bytes += BYTES_A_FIND + held.heapBytes();
+                offHeapBytes += held.offHeapBytes();
+            }
         }
-        return bytes;
+        return new Footprint(bytes, offHeapBytes);
     }
 }

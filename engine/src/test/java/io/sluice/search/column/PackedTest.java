@@ -2,6 +2,8 @@ package io.sluice.search.column;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.memory.MemoryLedger;
+import io.sluice.memory.OffHeapMemory;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -14,6 +16,8 @@ class PackedTest {
     private static final int WINDOW = 1 << 15;
     private static final int SIZE = 2 * WINDOW + 777;
 
+    private final OffHeapMemory memory = new MemoryLedger(1 << 30).offHeap();
+
     static IntStream widths() {
         return IntStream.rangeClosed(1, Long.SIZE);
     }
@@ -23,10 +27,10 @@ class PackedTest {
     void readsWhatWasWritten(int bits) {
         Random random = new Random(bits);
         long[] codes = random.longs(SIZE).map(code -> code >>> -bits).toArray();
-        Packed original = Packed.zeros(SIZE, -1L >>> -bits);
+        Packed original = Packed.zeros(memory, SIZE, -1L >>> -bits);
         for (int i = 0; i < SIZE; i++) original.set(i, codes[i]);
         int[] changed = {0, WINDOW - 1, SIZE - 1};
-        Packed packed = original.copyToChange(changed);
+        Packed packed = original.copyToChange(memory, changed);
         for (int i : changed) {
             packed.set(i, codes[i] ^ 1);
             assertThat(original.get(i)).isEqualTo(codes[i]);

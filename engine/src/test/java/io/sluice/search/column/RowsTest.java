@@ -2,6 +2,7 @@ package io.sluice.search.column;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.memory.MemoryLedger;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,8 @@ class RowsTest {
     void eachFieldReadsAsItWasWrittenWhereverItLies() {
         Random random = new Random(1);
         for (int bits = 1; bits <= Rows.MOST_BITS; bits++) {
-            for (int most : new int[] {3, 20, Long.SIZE}) fillAndRead(Rows.zeros(DOCS, bits), 0, bits, most, random);
+            for (int most : new int[] {3, 20, Long.SIZE})
+                fillAndRead(Rows.zeros(new MemoryLedger(1 << 30).offHeap(), DOCS, bits), 0, bits, most, random);
         }
     }
 

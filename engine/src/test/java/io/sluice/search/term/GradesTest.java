@@ -7,6 +7,7 @@ import io.sluice.index.IndexResources;
 import io.sluice.index.ShardView;
 import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryLedger;
+import io.sluice.memory.OffHeapMemory;
 import io.sluice.search.RigShard;
 import io.sluice.search.column.PackedNumbers;
 import io.sluice.search.column.SegmentColumns;
@@ -47,7 +48,9 @@ class GradesTest {
             try (ShardView view = shard.acquire()) {
                 PackedNumbers column = Objects.requireNonNull(new SegmentColumns(new MemoryLedger(1 << 30), _ -> {})
                         .numbers(view.reader().leaves().getFirst().reader(), "n", 1));
-                Grades grades = new Grades(new PostingList(DocIdSetIterator.all(docs), docs, docs), column);
+                OffHeapMemory memory = new MemoryLedger(1 << 30).offHeap();
+                Grades grades =
+                        new Grades(memory, new PostingList(memory, DocIdSetIterator.all(docs), docs, docs), column);
                 FixedBitSet marked = new FixedBitSet(Long.SIZE);
                 for (int doc = 0; doc < docs; doc++) {
                     long value = column.docValue(column.codeOf(doc));

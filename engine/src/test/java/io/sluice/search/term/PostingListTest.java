@@ -2,6 +2,7 @@ package io.sluice.search.term;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.memory.MemoryLedger;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Random;
@@ -24,7 +25,8 @@ class PostingListTest {
             bits.set(start, Math.min(maxDoc, start + 1 + random.nextInt(longestRun)));
         bits.set(maxDoc - 1);
         int[] docs = IntStream.range(0, maxDoc).filter(bits::get).toArray();
-        PostingList list = new PostingList(new BitSetIterator(bits, docs.length), docs.length, maxDoc);
+        PostingList list = new PostingList(
+                new MemoryLedger(1 << 30).offHeap(), new BitSetIterator(bits, docs.length), docs.length, maxDoc);
         int[] places = new int[maxDoc];
         list.find(IntStream.range(0, maxDoc).toArray(), 0, maxDoc, places);
         int[] expected = new int[maxDoc];

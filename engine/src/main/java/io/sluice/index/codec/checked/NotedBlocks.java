@@ -22,6 +22,7 @@ import org.apache.lucene.util.IOUtils;
  * Blocks of a file that stores no checksums for them, as in the segments of earlier releases. They are noted in one read of the file,
  * which is tested against the checksum of its whole.
  */
+@SuppressWarnings("ReachabilityFenceUsage") // Nothing is read after a throw, and a finally would stop inlining.
 public final class NotedBlocks extends Blocks {
     private static final int READ_AHEAD_BYTES = 2 << 20;
     private static final int BUFFER_BYTES = 64 << 10;

@@ -22,7 +22,6 @@ public final class ResidentMemory {
     /** About as many checked reads cost what copying a cell does. */
     private static final int READS_WORTH_A_COPY = 8_192;
 
-    private static final long LEFT_TO_THE_JVM_BYTES = 1 << 30;
     private static final int ONE_DROPPED_IN = 256;
     private static final ScopedValue<Boolean> PASSING = ScopedValue.newInstance();
 
@@ -50,14 +49,6 @@ public final class ResidentMemory {
         this.limitBytes = limitBytes;
         this.oneIn = oneIn;
         this.copier = copier;
-    }
-
-    /**
-     * The heap says how much of a machine is meant for this node, so it is as large. But it leaves the page cache half of the rest,
-     * since a container is killed for memory that it cannot give back.
-     */
-    public static long limitBeside(long heapBytes, long machineBytes) {
-        return Math.clamp((machineBytes - heapBytes - LEFT_TO_THE_JVM_BYTES) / 2, 0, heapBytes);
     }
 
     public static ResidentMemory of(Directory directory) {

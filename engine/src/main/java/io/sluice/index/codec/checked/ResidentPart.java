@@ -1,5 +1,6 @@
 package io.sluice.index.codec.checked;
 
+import io.sluice.memory.NativePages;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import org.apache.lucene.index.CorruptIndexException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class ResidentMemoryTest {
@@ -121,12 +120,5 @@ final class ResidentMemoryTest {
                 throw new UncheckedIOException(e);
             }
         });
-    }
-
-    @ParameterizedTest
-    @CsvSource({"8192, 131072, 8192", "8192, 16384, 3584", "1536, 2048, 0"})
-    void theLimitLeavesRoomOnTheMachine(long heapMegabytes, long machineMegabytes, long megabytes) {
-        assertThat(ResidentMemory.limitBeside(heapMegabytes << 20, machineMegabytes << 20))
-                .isEqualTo(megabytes << 20);
     }
 }

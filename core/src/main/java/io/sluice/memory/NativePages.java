@@ -1,4 +1,4 @@
-package io.sluice.index.codec.checked;
+package io.sluice.memory;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Memory that takes room only where it is written, and can give pages back. An arena would fill all of it with zeros at once. */
 @SuppressWarnings("restricted")
-final class NativePages {
+public final class NativePages {
     private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
     private static final int MADV_DONTNEED = 4;
     private static final int MADV_HUGEPAGE = 14;
@@ -31,23 +31,23 @@ final class NativePages {
     }
 
     /** Null if the system refuses. The length is rounded up to the alignment. */
-    static @Nullable MemorySegment allocate(long length, long alignment) {
+    public static @Nullable MemorySegment allocate(long length, long alignment) {
         long rounded = Math.ceilDiv(length, alignment) * alignment;
         MemorySegment start = (MemorySegment) call(ALLOCATE, alignment, rounded);
         return start.address() == 0 ? null : start.reinterpret(rounded);
     }
 
     /** Scattered reads then miss the processor's table of pages far less often. */
-    static void preferHuge(MemorySegment pages) {
+    public static void preferHuge(MemorySegment pages) {
         if (LINUX) call(ADVISE, pages, pages.byteSize(), MADV_HUGEPAGE);
     }
 
     /** They stay allocated, and their content is lost. */
-    static void giveBack(MemorySegment pages) {
+    public static void giveBack(MemorySegment pages) {
         call(ADVISE, pages, pages.byteSize(), MADV_DONTNEED);
     }
 
-    static void free(MemorySegment allocated) {
+    public static void free(MemorySegment allocated) {
         call(FREE, allocated);
     }
 
