@@ -5,6 +5,8 @@ import io.sluice.index.amendment.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.lucene.util.LSBRadixSorter;
+import org.apache.lucene.util.packed.PackedInts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +14,17 @@ import org.jspecify.annotations.Nullable;
  * {@link ChangeFeed}'s log, so making it costs nothing. One thread uses it.
  */
 public final class Changes {
+    /** Going through the changes so often costs as much as sorting them. */
+    private static final int SCANS_A_SORT = 64;
+
     private final int[] log;
     private final @Nullable Row[] rowsBefore;
     private final int from;
     private final int to;
     /** Ascending. Each has a document in its upper half, and in the lower the place of its first change. */
     private long @Nullable [] firsts;
+
+    private int scans;
 
     Changes(int[] log, @Nullable Row[] rowsBefore, int from, int to) {
         this.log = log;
@@ -40,10 +47,15 @@ public final class Changes {
 
     /** Each once, ascending, in a new array. */
     public int[] docs() {
-        long[] all = firsts();
-        int[] docs = new int[all.length];
-        Arrays.setAll(docs, i -> docOf(all[i]));
-        return docs;
+        int[] docs = Arrays.copyOfRange(log, from, to);
+        int bits = 0;
+        for (int doc : docs) bits |= doc;
+        new LSBRadixSorter().sort(PackedInts.bitsRequired(bits), docs, docs.length);
+        int count = 0;
+        for (int doc : docs) {
+            if (count == 0 || docs[count - 1] != doc) docs[count++] = doc;
+        }
+        return count == docs.length ? docs : Arrays.copyOf(docs, count);
     }
 
     private long[] firsts() {
@@ -87,11 +99,23 @@ public final class Changes {
 
     /** Adds and returns the row that this one's document had at the earlier checkpoint, if it had one. */
     private @Nullable Row addEarlier(Row now, List<Row> rows) {
-        long[] all = firsts();
-        int found = Arrays.binarySearch(all, (long) now.doc() << Integer.SIZE);
-        int place = found < 0 ? ~found : found;
-        Row earlier = place < all.length && docOf(all[place]) == now.doc() ? rowsBefore[(int) all[place]] : now;
+        int first = firstChangeOf(now.doc());
+        Row earlier = first < 0 ? now : rowsBefore[first];
         if (earlier != null) rows.add(earlier);
         return earlier;
+    }
+
+    /** Its place in the log, or -1. */
+    private int firstChangeOf(int doc) {
+        if (scans++ < SCANS_A_SORT) {
+            for (int place = from; place < to; place++) {
+                if (log[place] == doc) return place;
+            }
+            return -1;
+        }
+        long[] all = firsts();
+        int found = Arrays.binarySearch(all, (long) doc << Integer.SIZE);
+        int place = found < 0 ? ~found : found;
+        return place < all.length && docOf(all[place]) == doc ? (int) all[place] : -1;
     }
 }

@@ -61,6 +61,21 @@ interface Aggregation {
             throw new UnsupportedOperationException("not additive");
         }
 
+        /** For an additive one. It may leave out buckets that are far from being shown. */
+        default void save(SavedBuckets.Out out) {
+            throw new UnsupportedOperationException("not additive");
+        }
+
+        /** Fills an empty one with what an equal one saved. */
+        default void restore(SavedBuckets.In in) {
+            throw new UnsupportedOperationException("not additive");
+        }
+
+        /** False if it was restored, and has changed so much since that a bucket which was left out may be shown. Ask before writing it. */
+        default boolean isSure(boolean whole) {
+            return true;
+        }
+
         /** Writes its fields into the open object. */
         void render(Output output) throws IOException;
     }

@@ -209,6 +209,10 @@ public final class Aggregations {
         return members.stream().anyMatch(member -> isGlobal(member.aggregation()));
     }
 
+    boolean isGlobal(int member) {
+        return isGlobal(members.get(member).aggregation());
+    }
+
     private static boolean isGlobal(Aggregation aggregation) {
         return aggregation instanceof SingleBucket single && single.isGlobal();
     }

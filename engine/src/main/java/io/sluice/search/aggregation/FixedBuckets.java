@@ -44,4 +44,27 @@ abstract class FixedBuckets implements Aggregation.Tally {
         }
         return true;
     }
+
+    @Override
+    public final void save(SavedBuckets.Out out) {
+        for (TallyBucket bucket : buckets) {
+            out.bytes().flag(bucket != null);
+            if (bucket != null) bucket.save(out);
+        }
+    }
+
+    @Override
+    public final void restore(SavedBuckets.In in) {
+        for (int i = 0; i < buckets.length; i++) {
+            if (in.bytes().flag()) bucket(i).restore(in);
+        }
+    }
+
+    @Override
+    public final boolean isSure(boolean whole) {
+        for (TallyBucket bucket : buckets) {
+            if (bucket != null && !bucket.isSure(whole)) return false;
+        }
+        return true;
+    }
 }

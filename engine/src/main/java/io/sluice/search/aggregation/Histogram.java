@@ -180,6 +180,29 @@ final class Histogram implements Aggregation {
             return true;
         }
 
+        @Override
+        public void save(SavedBuckets.Out out) {
+            out.bytes().number(byStepBits.size());
+            for (var step : byStepBits) {
+                out.bytes().fixedLong(step.key);
+                step.value.save(out);
+            }
+        }
+
+        @Override
+        public void restore(SavedBuckets.In in) {
+            for (int left = in.bytes().count(); left > 0; left--)
+                bucket(Scalars.readDouble(in.bytes())).restore(in);
+        }
+
+        @Override
+        public boolean isSure(boolean whole) {
+            for (var step : byStepBits) {
+                if (!step.value.isSure(whole)) return false;
+            }
+            return true;
+        }
+
         private void fillGaps(Span wanted) {
             double first = grid.stepOfBound(wanted.min());
             double last = grid.stepOfBound(wanted.max());

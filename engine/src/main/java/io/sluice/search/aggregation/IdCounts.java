@@ -5,11 +5,12 @@ import io.sluice.search.column.PackedTerms;
 import io.sluice.search.column.TermIds;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
 import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.util.LongHeap;
 
-/** A count for each term id: in a hash table while few have been counted, and then in an array. One that is kept is a list, with its corrections in the table. */
+/** A count for each term id: in a hash table while few have been counted, and then in an array.   */
 final class IdCounts {
     /** Clearing and reading so many slots of an array costs about as much as one step in the table. */
     private static final int SLOTS_PER_HASHING = 24;
@@ -28,7 +29,7 @@ final class IdCounts {
     private final Workspace workspace;
     private IntIntHashMap few = new IntIntHashMap();
     private int[] all = {};
-    private long[] kept = {};
+
     private int highestId;
     private long hashings;
     private long chargedBytes;
@@ -57,9 +58,7 @@ final class IdCounts {
     void add(IdCounts other, int sign) {
         documents += other.documents;
         highestId = Math.max(highestId, other.highestId);
-        if (workspace.isForKeeping() && documents == other.documents && sign > 0) {
-            kept = other.list();
-        } else if (other.all.length > 0 && !workspace.isForKeeping()) {
+        if (other.all.length > 0) {
             grow(other.highestId);
             int[] mine = all;
             int[] theirs = other.all;
@@ -67,7 +66,19 @@ final class IdCounts {
         } else {
             add(other.list(), sign);
         }
-        add(other.kept, sign);
+
+        charge(all.length);
+    }
+
+    /** Takes {@linkplain #entry entries}. */
+    void add(long[] entries) {
+        long most = 0;
+        for (long entry : entries) {
+            highestId = Math.max(highestId, idOf(entry));
+            most = Math.max(most, Math.abs(countOf(entry)));
+        }
+        documents += most;
+        add(entries, 1);
         charge(all.length);
     }
 
@@ -82,18 +93,17 @@ final class IdCounts {
     }
 
     private void charge(long slots) {
-        long bytes = Integer.BYTES * slots + (long) BYTES_PER_HASHED * few.size() + (long) Long.BYTES * kept.length;
+        long bytes = Integer.BYTES * slots + (long) BYTES_PER_HASHED * few.size();
         if (bytes != chargedBytes) workspace.charge(bytes - chargedBytes);
         chargedBytes = bytes;
     }
 
-    /** Corrections that are kept take the form that is smaller. Others take an array once hashing has cost as much as that will. */
+    /** It takes an array once hashing has cost as much as that will. */
     private boolean usesArray(int highest, int steps) {
         highestId = Math.max(highestId, highest);
         hashings += steps;
-        boolean tableServes = workspace.isForKeeping()
-                ? few.size() + steps <= highestId / SLOTS_PER_HASHED
-                : hashings <= highestId / (highestId <= MOST_SLOTS_AT_HAND ? SLOTS_PER_HASHING : SLOTS_PER_HASHED);
+        boolean tableServes =
+                hashings <= highestId / (highestId <= MOST_SLOTS_AT_HAND ? SLOTS_PER_HASHING : SLOTS_PER_HASHED);
         if (all.length == 0 && tableServes) return false;
         grow(highest);
         return true;
@@ -107,13 +117,6 @@ final class IdCounts {
         all = Arrays.copyOf(all, length);
         for (IntIntHashMap.IntIntCursor entry : few) all[entry.key] += entry.value;
         few = new IntIntHashMap();
-    }
-
-    /** Joins a kept list with its corrections. It comes before {@link #take} and {@link #forEachOfTop}, which do not read that list. */
-    void unkeep() {
-        if (kept.length == 0) return;
-        add(kept, 1);
-        kept = new long[0];
     }
 
     /** Returns the count, and makes it zero. */
@@ -135,14 +138,8 @@ final class IdCounts {
             return 0;
         }
         LongHeap top = new LongHeap(size, 1);
-        long[] listed = all.length > 0 ? listContenders(all, top) : list();
-        long others = sum(all);
-        if (all.length == 0) {
-            for (long each : listed) {
-                others += countOf(each);
-                if (countOf(each) > top.top()) top.updateTop(countOf(each));
-            }
-        }
+        long[] listed = listContenders(top, least -> least);
+        long others = sum();
         int least = (int) top.top();
         int places = 0;
         for (int i = 1; i <= size; i++) places += top.get(i) == least ? 1 : 0;
@@ -162,14 +159,47 @@ final class IdCounts {
         return others;
     }
 
-    /** Fills the heap with the highest counts, and lists those that reached its least when they came. Soon few do. */
-    private static long[] listContenders(int[] counts, LongHeap top) {
+    /** Those that are among so many with the most documents, or not far below. */
+    CommonTerms commonest(int size) {
+        if (size >= (all.length > 0 ? all.length : few.size())) return everyTerm();
+        LongHeap top = new LongHeap(size, 1);
+        long[] listed = listContenders(top, least -> CommonTerms.boundBelow(least) + 1);
+        int bound = CommonTerms.boundBelow(top.top());
+        long rest = sum();
+        int kept = 0;
+        for (long each : listed) {
+            if (countOf(each) <= bound) continue;
+            listed[kept++] = each;
+            rest -= countOf(each);
+        }
+        return new CommonTerms(Arrays.copyOf(listed, kept), rest, bound);
+    }
+
+    CommonTerms everyTerm() {
+        return new CommonTerms(list(), 0, 0);
+    }
+
+    /**
+     * Fills the heap with the highest counts, and lists at least those that were high enough when they came. Soon few are.
+     *
+     * @param enough gives that count from the heap's least
+     */
+    private long[] listContenders(LongHeap top, IntUnaryOperator enough) {
+        if (all.length == 0) {
+            long[] listed = list();
+            for (long each : listed) {
+                if (countOf(each) > top.top()) top.updateTop(countOf(each));
+            }
+            return listed;
+        }
+        int[] counts = all;
         LongArrayList listed = new LongArrayList(256);
-        for (int id = nextReaching(counts, 0, 1);
+        for (int least = 1, id = nextReaching(counts, 0, least);
                 id < counts.length;
-                id = nextReaching(counts, id + 1, (int) top.top())) {
-            listed.add((long) counts[id] << Integer.SIZE | id);
-            if (counts[id] > top.top()) top.updateTop(counts[id]);
+                id = nextReaching(counts, id + 1, least)) {
+            listed.add(entry(id, counts[id]));
+            if (counts[id] <= top.top()) continue;
+            least = enough.applyAsInt((int) top.updateTop(counts[id]));
         }
         return listed.toArray();
     }
@@ -181,31 +211,40 @@ final class IdCounts {
         return counts.length;
     }
 
-    private static long sum(int[] counts) {
+    private long sum() {
         long sum = 0;
-        for (int count : counts) sum += count;
+        for (int count : all) sum += count;
+        for (IntIntHashMap.IntIntCursor entry : few) sum += entry.value;
         return sum;
     }
 
-    /** Each count that is not zero, above its id, apart from the kept list. */
-    private long[] list() {
+    /** An {@link #entry} for each count that is not zero. */
+    long[] list() {
         int[] counts = all;
         int size = few.size();
         for (int count : counts) size += (count | -count) >>> 31;
         long[] listed = new long[size + 1];
         int found = 0;
         for (IntIntHashMap.IntIntCursor entry : few) {
-            if (entry.value != 0) listed[found++] = (long) entry.value << Integer.SIZE | entry.key;
+            if (entry.value != 0) listed[found++] = entry(entry.key, entry.value);
         }
         // The zeros are in no order, so a branch could not be predicted.
         for (int id = 0; id < counts.length; id++) {
-            listed[found] = (long) counts[id] << Integer.SIZE | id;
+            listed[found] = entry(id, counts[id]);
             found += (counts[id] | -counts[id]) >>> 31;
         }
         return Arrays.copyOf(listed, found);
     }
 
-    private static int countOf(long listed) {
-        return (int) (listed >>> Integer.SIZE);
+    static long entry(int id, int count) {
+        return (long) count << Integer.SIZE | id;
+    }
+
+    static int idOf(long entry) {
+        return (int) entry;
+    }
+
+    static int countOf(long entry) {
+        return (int) (entry >>> Integer.SIZE);
     }
 }

@@ -9,6 +9,7 @@ import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
 import io.sluice.search.request.SearchRequest;
 import java.io.IOException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.apache.lucene.search.IndexSearcher;
@@ -20,6 +21,7 @@ import org.apache.lucene.search.Query;
  * @param query what is counted, which gives scripts their scores
  * @param candidates at most how many documents of a segment they will be shown
  * @param queries compiles a filter for this shard's index
+ * @param onFilter hears what each filter means there
  * @param checkCancelled throws if the search is to stop
  * @param level the path of the nested objects that are counted, or empty for whole documents
  */
@@ -30,6 +32,7 @@ public record Scope(
         Conditions conditions,
         long candidates,
         Function<JsonNode, CompiledQuery> queries,
+        Consumer<Condition> onFilter,
         LongSupplier nowMillis,
         SegmentTerms terms,
         Workspace workspace,
@@ -46,7 +49,9 @@ public record Scope(
         if (compiled.usesNow()) {
             long _ = nowMillis.getAsLong();
         }
-        return conditions.of(compiled.query());
+        Condition condition = conditions.of(compiled.query());
+        onFilter.accept(condition);
+        return condition;
     }
 
     SegmentColumns columns() {
@@ -62,6 +67,7 @@ public record Scope(
                 conditions,
                 candidates,
                 json -> queries.apply(NestedQueries.within(inner, json)),
+                onFilter,
                 nowMillis,
                 terms,
                 workspace,
@@ -71,10 +77,22 @@ public record Scope(
     }
 
     Scope withBlankConditions() {
-        return with(conditions.blank(), candidates, nowMillis);
+        return with(conditions.blank(), candidates);
     }
 
-    public Scope with(Conditions other, long fewer, LongSupplier clock) {
+    public Scope with(Conditions other, long fewer) {
+        return with(other, fewer, onFilter, nowMillis);
+    }
+
+    /** One that tells of all that decides the buckets, beside the mapping and the documents. */
+    public Scope watched(Runnable onClock, Consumer<Condition> filters) {
+        return with(conditions, candidates, filters, () -> {
+            onClock.run();
+            return nowMillis.getAsLong();
+        });
+    }
+
+    private Scope with(Conditions other, long fewer, Consumer<Condition> filters, LongSupplier clock) {
         return new Scope(
                 indexName,
                 schema,
@@ -82,6 +100,7 @@ public record Scope(
                 other,
                 fewer,
                 queries,
+                filters,
                 clock,
                 terms,
                 workspace,

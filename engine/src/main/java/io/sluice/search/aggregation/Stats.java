@@ -83,4 +83,19 @@ class Stats {
         reach(Scalars.readDouble(in), 1, Scalars.readDouble(in), 1);
         sum.add(Scalars.readDouble(in));
     }
+
+    public final void save(SavedBuckets.Out out) {
+        Scalars.writeDouble(min, out.bytes());
+        Scalars.writeDouble(max, out.bytes());
+        sum.save(out.bytes().number(count).number(atMin).number(atMax));
+    }
+
+    public final void restore(SavedBuckets.In in) {
+        min = Scalars.readDouble(in.bytes());
+        max = Scalars.readDouble(in.bytes());
+        count = in.bytes().number();
+        atMin = in.bytes().number();
+        atMax = in.bytes().number();
+        sum.restore(in.bytes());
+    }
 }

@@ -1,5 +1,9 @@
 package io.sluice.search.aggregation;
 
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.search.syntax.Scalars;
+
 /**
  * A sum of doubles that also sums what rounding drops, and so has about twice their precision. Neither the order of the values
  * nor taking some out again shows in the result, unless they cancel each other to that many digits.
@@ -24,6 +28,16 @@ final class Sum {
 
     void add(Sum other, int sign) {
         add(sign * other.rounded, sign * other.dropped);
+    }
+
+    void save(Encoder out) {
+        Scalars.writeDouble(rounded, out);
+        Scalars.writeDouble(dropped, out);
+    }
+
+    void restore(Decoder in) {
+        rounded = Scalars.readDouble(in);
+        dropped = Scalars.readDouble(in);
     }
 
     double value() {

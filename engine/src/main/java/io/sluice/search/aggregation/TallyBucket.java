@@ -41,6 +41,31 @@ public final class TallyBucket {
         return true;
     }
 
+    void save(SavedBuckets.Out out) {
+        out.bytes().number(count);
+        for (Tally tally : tallies) tally.save(out);
+    }
+
+    void restore(SavedBuckets.In in) {
+        count = in.bytes().number();
+        for (Tally tally : tallies) tally.restore(in);
+    }
+
+    /** See {@link Tally#isSure}. */
+    public boolean isSure(boolean whole) {
+        for (Tally tally : tallies) {
+            if (!tally.isSure(whole)) return false;
+        }
+        return true;
+    }
+
+    /** Takes the tallies of the global aggregations from a bucket in which only those were counted. */
+    public void takeGlobal(TallyBucket other) {
+        for (int i = 0; i < tallies.length; i++) {
+            if (children.isGlobal(i)) tallies[i] = other.tallies[i];
+        }
+    }
+
     /** Its sub-aggregations do not see them. */
     public void addDocuments(long documents) {
         count += documents;

@@ -3,10 +3,12 @@ package io.sluice.search.aggregation;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.column.TermIds;
+import io.sluice.search.syntax.Scalars;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +18,17 @@ import org.jspecify.annotations.Nullable;
  */
 class TermBuckets {
     /** What ids stand for, and which of those terms count. */
-    private record Ids(TermIds dictionary, KeywordColumn column, Predicate<Object> wanted, IdCounts counts) {}
+    private record Ids(TermIds dictionary, @Nullable String missing, Predicate<Object> wanted, IdCounts counts) {}
+
+    /** What was restored, if some terms were left out. All else that has been counted is then a correction to it. */
+    private record Restored(TermIds dictionary, CommonTerms terms) {}
 
     final Workspace workspace;
     final Map<Object, TallyBucket> buckets = new HashMap<>();
     final List<Postponed> postponed = new ArrayList<>(0);
     private final Aggregations children;
     private @Nullable Ids ids;
+    private @Nullable Restored restored;
 
     TermBuckets(Aggregations children, Workspace workspace) {
         this.children = children;
@@ -47,17 +53,14 @@ class TermBuckets {
     }
 
     final void count(SegmentColumns.Terms packed, MatchBatch batch, KeywordColumn column, Predicate<Object> wanted) {
-        countsFor(packed.dictionary(), column, wanted, batch.size()).count(packed.column(), batch);
+        countsFor(packed.dictionary(), column.missing(), wanted, batch.size()).count(packed.column(), batch);
     }
 
-    private IdCounts countsFor(TermIds dictionary, KeywordColumn column, Predicate<Object> wanted, long documents) {
+    private IdCounts countsFor(TermIds dictionary, @Nullable String missing, Predicate<Object> wanted, long documents) {
         if (ids != null
                 && (!ids.dictionary().equals(dictionary) || ids.counts().documents() + documents > Integer.MAX_VALUE))
-            settle(Integer.MAX_VALUE, false);
-        if (ids == null) {
-            workspace.noteUseOf(dictionary);
-            ids = new Ids(dictionary, column, wanted, new IdCounts(workspace));
-        }
+            settleIds(Integer.MAX_VALUE, false);
+        if (ids == null) ids = new Ids(dictionary, missing, wanted, new IdCounts(workspace));
         return ids.counts();
     }
 
@@ -68,7 +71,7 @@ class TermBuckets {
         if (more != null)
             countsFor(
                             more.dictionary(),
-                            more.column(),
+                            more.missing(),
                             more.wanted(),
                             more.counts().documents())
                     .add(more.counts(), sign);
@@ -80,14 +83,22 @@ class TermBuckets {
      * @param lowerKeyWins whether nothing else decides between equal counts
      */
     final long settle(int size, boolean lowerKeyWins) {
+        Restored common = corrected();
+        if (common == null) return settleIds(size, lowerKeyWins);
+        restored = null;
+        countsFor(common.dictionary, null, _ -> true, 0).add(common.terms.entries());
+        return common.terms.rest() + settleIds(size, lowerKeyWins);
+    }
+
+    private long settleIds(int size, boolean lowerKeyWins) {
         long rest = 0;
         Ids counted = ids;
         ids = null;
         if (counted != null) {
             IdCounts counts = counted.counts();
-            counts.unkeep();
+
             int lacking = counts.take(TermIds.NONE);
-            String missing = counted.column().missing();
+            String missing = counted.missing();
             if (missing != null && lacking != 0) count(counted, missing, lacking);
             buckets.forEach((key, bucket) -> {
                 if (key instanceof String term)
@@ -105,5 +116,70 @@ class TermBuckets {
     private void count(Ids counted, String term, int documents) {
         TallyBucket bucket = bucketIf(counted.wanted(), term);
         if (bucket != null) bucket.count += documents;
+    }
+
+    /**
+     * Without sub-aggregations only.
+     *
+     * @param shown if only so many with the most documents are of interest, and else {@link Integer#MAX_VALUE}
+     * @param everyTermCounts whether the aggregation leaves none out
+     */
+    final void save(SavedBuckets.Out out, int shown, boolean everyTermCounts) {
+        Restored common = corrected();
+        if (ids != null && (ids.missing() != null || !everyTermCounts)) settleIds(Integer.MAX_VALUE, false);
+        if (ids != null) {
+            ids.counts().take(TermIds.NONE);
+            common = new Restored(
+                    ids.dictionary(),
+                    buckets.isEmpty()
+                            ? ids.counts().commonest(shown)
+                            : ids.counts().everyTerm());
+        }
+        out.bytes().optional(common, (some, bytes) -> {
+            out.write(some.dictionary);
+            some.terms.writeTo(bytes);
+        });
+        out.bytes().list(buckets.entrySet(), (bucket, bytes) -> {
+            Scalars.write(bucket.getKey(), bytes);
+            bytes.number(bucket.getValue().count);
+        });
+    }
+
+    public final void restore(SavedBuckets.In in) {
+        if (in.bytes().flag()) {
+            Restored common = new Restored(in.dictionary(), CommonTerms.readFrom(in.bytes()));
+            workspace.charge((long) Long.BYTES * common.terms.entries().length);
+            if (common.terms.rest() != 0) restored = common;
+            else countsFor(common.dictionary, null, _ -> true, 0).add(common.terms.entries());
+        }
+        for (int left = in.bytes().count(); left > 0; left--)
+            bucket(Objects.requireNonNull(Scalars.read(in.bytes()))).count =
+                    in.bytes().number();
+    }
+
+    /** Whether it knows the so many terms with the most documents. */
+    final boolean hasTheFirst(int shown) {
+        Restored common = corrected();
+        return common == null || common.terms.hasTheFirst(shown);
+    }
+
+    /** Moves all that has been counted into what was restored, if that lacks some terms. */
+    private @Nullable Restored corrected() {
+        Restored common = restored;
+        if (common == null || (ids == null && buckets.isEmpty())) return common;
+        if (ids != null && !ids.dictionary().equals(common.dictionary)) settleIds(Integer.MAX_VALUE, false);
+        IdCounts changes = ids != null ? ids.counts() : new IdCounts(workspace);
+        changes.take(TermIds.NONE);
+        long[] unlisted = new long[buckets.size()];
+        int next = 0;
+        for (Map.Entry<Object, TallyBucket> bucket : buckets.entrySet()) {
+            int id = bucket.getKey() instanceof String term ? common.dictionary.find(term) : TermIds.NONE;
+            if (id == TermIds.NONE) unlisted[next++] = bucket.getValue().count;
+            else changes.add(new long[] {IdCounts.entry(id, Math.toIntExact(bucket.getValue().count))});
+        }
+        common.terms.add(changes, unlisted);
+        ids = null;
+        buckets.clear();
+        return common;
     }
 }

@@ -221,6 +221,21 @@ final class Terms implements Aggregation {
             return true;
         }
 
+        @Override
+        public void save(SavedBuckets.Out out) {
+            boolean mostDocumentsWin = order.leader() == BucketOrder.Leader.MOST_DOCUMENTS && minCount == 1;
+            save(out, mostDocumentsWin ? shown(out.whole()) : Integer.MAX_VALUE, !filtered);
+        }
+
+        @Override
+        public boolean isSure(boolean whole) {
+            return hasTheFirst(shown(whole));
+        }
+
+        private int shown(boolean whole) {
+            return whole ? size : nodeSize;
+        }
+
         private long documentsOutside(List<Map.Entry<Object, TallyBucket>> top, long leastCount) {
             long outside = 0;
             for (TallyBucket bucket : buckets.values()) outside += bucket.count >= leastCount ? bucket.count : 0;
@@ -233,7 +248,7 @@ final class Terms implements Aggregation {
             int leastCount = whole ? minCount : nodeMinCount;
             boolean mostDocumentsWin =
                     order.leader() == BucketOrder.Leader.MOST_DOCUMENTS && !filtered && minCount > 0 && leastCount <= 1;
-            int shown = whole ? size : nodeSize;
+            int shown = shown(whole);
             long rest = settle(mostDocumentsWin ? shown : Integer.MAX_VALUE, hasOneCriterion);
             if (minCount == 0) workspace.knownKeys(Terms.this).forEach(this::bucketOfChargedKey);
             List<Map.Entry<Object, TallyBucket>> top = order.top(buckets, shown, leastCount);

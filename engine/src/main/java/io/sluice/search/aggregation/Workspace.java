@@ -1,7 +1,6 @@
 package io.sluice.search.aggregation;
 
 import io.sluice.error.SluiceException;
-import io.sluice.search.column.TermIds;
 import io.sluice.search.column.Thresholds;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -23,7 +22,7 @@ public final class Workspace {
     private final LongConsumer hold;
     private final IdentityHashMap<Aggregation, Set<Object>> knownKeys;
     private final @Nullable Workspace whole;
-    private final Set<TermIds> dictionaries = new HashSet<>(2);
+
     private long usedBytes;
     private long heldBytes;
     private long partsBytes;
@@ -78,26 +77,8 @@ public final class Workspace {
         charge(-usedBytes());
     }
 
-    /** For counts that outlast the search. Their cache limits them. */
-    public Workspace forKeeping() {
-        return new Workspace(Long.MAX_VALUE);
-    }
-
-    boolean isForKeeping() {
-        return limitBytes == Long.MAX_VALUE;
-    }
-
-    public synchronized long usedBytes() {
+    synchronized long usedBytes() {
         return usedBytes;
-    }
-
-    synchronized void noteUseOf(TermIds dictionary) {
-        if (isForKeeping()) dictionaries.add(dictionary);
-    }
-
-    /** Whether its buckets keep a dictionary alive that nothing is charged for any more. */
-    public synchronized boolean usesDroppedDictionary() {
-        return dictionaries.stream().anyMatch(TermIds::isDropped);
     }
 
     static SluiceException tooManyBuckets(String reason) {

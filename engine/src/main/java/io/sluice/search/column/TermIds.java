@@ -1,5 +1,7 @@
 package io.sluice.search.column;
 
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefHash;
@@ -16,18 +18,16 @@ public final class TermIds {
     private final BytesRefHash terms = new BytesRefHash();
     private volatile long[] beginnings = {};
     private volatile long[] hashes = {};
-    private volatile boolean dropped;
 
     /** Columns name it by this, so that they do not keep it alive. */
     final Object identity = new Object();
 
+    /** And kept counts by this, which is cleared when it is dropped. */
+    public final Reference<TermIds> weakly = new WeakReference<>(this);
+
     /** No account of the heap has it from now on, so only searches that are under way may hold it. */
     public void drop() {
-        dropped = true;
-    }
-
-    public boolean isDropped() {
-        return dropped;
+        weakly.clear();
     }
 
     synchronized int add(BytesRef term) {

@@ -6,54 +6,48 @@ import io.sluice.search.aggregation.TallyBucket;
 import io.sluice.search.aggregation.Workspace;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.Thresholds;
+import io.sluice.search.kept.Question;
+import io.sluice.search.kept.ShardSegment;
+import io.sluice.search.match.Condition;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.Query;
-import org.apache.lucene.util.MathUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts one search's matches in some shards into its bucket. Aggregations that are <i>additive</i> can be counted in parts and
- * added up, so for large segments they are kept, corrected and shared among threads. Others are counted in one pass.
+ * added up, so they are shared among threads, and {@linkplain KeptCount kept}. Others are counted in one pass.
  */
 public final class AggregationPhase {
-    /** A smaller segment is counted as quickly as it is corrected. */
-    private static final int LEAST_DOCS = 4_096;
-
-    /** The segments of a tier differ in size by up to this factor. */
-    private static final int TIER_FACTOR = 16;
-
-    private static final int NO_TIER = -1;
-
-    /** A smaller part of a shard would take as much of the cache as the largest, and save next to nothing. */
-    private static final int MAX_SHARD_PER_TIER = 64;
-
+    /** A chore is short, so that a helper is soon free again. */
+    private static final int MATCHES_PER_CHORE = 1 << 18;
+    /** And it is long enough to repay starting a scan. */
+    private static final int LEAST_DOCS_PER_CHORE = 1 << 21;
     /** Shards wait to be counted side by side only while their bindings take less than this. */
     private static final long MOST_WAITING_BYTES = 4 << 20;
 
-    private final Aggregations aggregations;
-    private final TallyBucket root;
-    private final Workspace workspace;
-    private final CountCache kept;
-    private final List<SegmentTier> tiers = new ArrayList<>();
-    private final IdleThreads idleThreads;
-    private int waitingShards;
+    private record Part(TallyBucket bucket, Workspace workspace) {}
 
-    public AggregationPhase(
-            Aggregations aggregations,
-            TallyBucket root,
-            Workspace workspace,
-            CountCache kept,
-            IdleThreads idleThreads) {
+    private final Aggregations aggregations;
+    private final boolean global;
+    private final Part whole;
+    private final IdleThreads idleThreads;
+    private final List<ShardCount> waiting = new ArrayList<>();
+    /** One for each thread that has been counting at once. */
+    private final Deque<Part> parts = new ConcurrentLinkedDeque<>();
+
+    /** @param global whether to count for the global aggregations, or for the others */
+    public AggregationPhase(Aggregations aggregations, boolean global, Workspace workspace, IdleThreads idleThreads) {
         // Each thread opens them for itself.
         this.idleThreads = shardsAtOnce(aggregations) > 1 ? idleThreads : IdleThreads.NONE;
         this.aggregations = aggregations;
-        this.root = root;
-        this.workspace = workspace;
-        this.kept = kept;
+        this.global = global;
+        this.whole = new Part(aggregations.newBucket(workspace), workspace);
     }
 
     /** What an aggregation phase of so many shards holds at once, apart from its buckets. */
@@ -61,65 +55,88 @@ public final class AggregationPhase {
         return Math.min(shards, shardsAtOnce(aggregations)) * aggregations.bindingBytes();
     }
 
-    private static long shardsAtOnce(Aggregations aggregations) {
+    static long shardsAtOnce(Aggregations aggregations) {
         return Math.max(1, MOST_WAITING_BYTES / aggregations.bindingBytes());
     }
 
-    /**
-     * Counts a shard, or leaves that to {@link #finish}.
-     *
-     * @param identity equal only for the same copy of a shard under the same mapping
-     * @param global whether to count for the global aggregations, or for the others
-     */
-    public void add(Object identity, Scope scope, Query query, boolean global) throws IOException {
-        ShardCount shard = new ShardCount(aggregations, global, query, scope);
-        int shardDocs = scope.searcher().getIndexReader().maxDoc();
-        for (Map.Entry<Integer, List<LeafReaderContext>> alike :
-                bySize(shard.segments()).entrySet()) {
-            List<LeafReaderContext> segments = alike.getValue();
-            if (alike.getKey() == NO_TIER || SegmentTier.docs(segments) * MAX_SHARD_PER_TIER < shardDocs) {
-                for (LeafReaderContext segment : segments)
-                    shard.count(segment, 0, segment.reader().maxDoc(), root, MatchBatch.ofThisThread());
-                continue;
-            }
-            SegmentTier tier = new SegmentTier(
-                    shard,
-                    new CountCache.Key(shard.question(identity), alike.getKey()),
-                    kept,
-                    aggregations,
-                    root,
-                    workspace);
-            tier.segments.addAll(segments);
-            tiers.add(tier);
-        }
-        if (++waitingShards >= shardsAtOnce(aggregations)) finish();
+    public TallyBucket bucket() {
+        return whole.bucket;
     }
 
-    /** Tiers are numbered from the largest segment down, so that the first has most of the shard. */
-    private Map<Integer, List<LeafReaderContext>> bySize(List<LeafReaderContext> segments) {
-        int leastDocs = aggregations.isAdditive() ? Thresholds.size(LEAST_DOCS, 2) : Integer.MAX_VALUE;
-        int largest = 0;
-        for (LeafReaderContext segment : segments)
-            largest = Math.max(largest, segment.reader().maxDoc());
-        Map<Integer, List<LeafReaderContext>> alike = new TreeMap<>();
-        for (LeafReaderContext segment : segments) {
-            int docs = segment.reader().maxDoc();
-            int tier = docs < leastDocs ? NO_TIER : MathUtil.log(largest / docs, TIER_FACTOR);
-            alike.computeIfAbsent(tier, _ -> new ArrayList<>()).add(segment);
+    /** Counts a shard, or leaves that to {@link #finish}. */
+    public void add(Scope scope, Condition matches) throws IOException {
+        if (waiting.size() >= shardsAtOnce(aggregations)) finish();
+        ShardCount shard = new ShardCount(aggregations, global, matches, scope);
+        if (aggregations.isAdditive()) {
+            waiting.add(shard);
+            return;
         }
-        return alike;
+        for (LeafReaderContext segment : shard.segments()) shard.count(segment, whole.bucket);
     }
 
+    /** Counts the shards that wait. */
     public void finish() throws IOException {
-        ParallelTasks.run(
-                tiers.stream()
-                        .<ParallelTasks.Chore>map(tier -> own -> tier.addKept(own))
-                        .toList(),
-                idleThreads);
+        finish(null, false);
+    }
+
+    /**
+     * The same, and keeps the count if all the question's shards have waited.
+     *
+     * @param isWhole whether no other node adds to the buckets
+     */
+    public void finish(@Nullable Question question, boolean isWhole) throws IOException {
+        Set<LeafReaderContext> counted = new HashSet<>();
         List<ParallelTasks.Chore> chores = new ArrayList<>();
-        for (SegmentTier tier : tiers) tier.addChores(chores);
+        if (question != null && waiting.size() == question.shards().size()) {
+            for (ShardSegment large : question.large()) {
+                addChores(waiting.get(large.shard()), large.context(), chores);
+                counted.add(large.context());
+            }
+            run(chores);
+            KeptCount.keep(question, question.coverage(), aggregations, global, waiting, whole.bucket, isWhole);
+        }
+        for (ShardCount shard : waiting) {
+            for (LeafReaderContext segment : shard.segments()) {
+                if (!counted.contains(segment)) addChores(shard, segment, chores);
+            }
+        }
+        run(chores);
+        waiting.clear();
+    }
+
+    private void addChores(ShardCount shard, LeafReaderContext segment, List<ParallelTasks.Chore> chores)
+            throws IOException {
+        int maxDoc = segment.reader().maxDoc();
+        long matches = Math.min(maxDoc, shard.bound(segment));
+        if (matches == 0) return;
+        long docs = (long) maxDoc * Thresholds.size(MATCHES_PER_CHORE, 0) / matches;
+        long step = (Math.max(docs, Thresholds.size(LEAST_DOCS_PER_CHORE, 4 * Long.SIZE)) + Long.SIZE - 1) & -Long.SIZE;
+        for (long start = 0; start < maxDoc; start += step) {
+            int from = (int) start;
+            int to = (int) Math.min(maxDoc, start + step);
+            chores.add(batch -> count(shard, segment, from, to, batch));
+        }
+    }
+
+    private void count(ShardCount shard, LeafReaderContext segment, int from, int to, MatchBatch batch)
+            throws IOException {
+        Part part = parts.poll();
+        if (part == null) {
+            Workspace own = whole.workspace.part();
+            part = new Part(aggregations.newBucket(own), own);
+        }
+        shard.count(segment, from, to, part.bucket, batch);
+        parts.push(part);
+    }
+
+    private void run(List<ParallelTasks.Chore> chores) throws IOException {
+        parts.push(whole);
         ParallelTasks.run(chores, idleThreads);
-        tiers.clear();
-        waitingShards = 0;
+        chores.clear();
+        for (Part part = parts.poll(); part != null; part = parts.poll()) {
+            if (part.bucket.equals(whole.bucket)) continue;
+            whole.bucket.add(part.bucket, 1);
+            whole.workspace.release(part.workspace);
+        }
     }
 }

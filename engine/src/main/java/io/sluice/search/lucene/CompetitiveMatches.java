@@ -32,7 +32,11 @@ final class CompetitiveMatches implements MatchSink {
     private final @Nullable Long shown;
     /** The complements of the best keys, so that the worst is on top. */
     private final LongHeap best;
-    /** No higher key can be on the page. */
+    /** How many of them set the bar. It is more than are wanted while it keeps finalists. */
+    private int depth;
+
+    private int mostFinalists;
+    /** No higher key can be on the page, or be that of a finalist. */
     private long bar = Long.MAX_VALUE;
 
     private long barWhenAsked = Long.MAX_VALUE;
@@ -54,9 +58,58 @@ final class CompetitiveMatches implements MatchSink {
         this.mostWaiting = Thresholds.size(
                 isComputed() ? MOST_COMPUTED_TWICE + 2 * Math.min(wanted, MOST_WAITING) : MOST_WAITING, 32);
         this.wanted = wanted;
+        this.depth = wanted;
         this.tiesByDoc = sort.getSort().length == 1;
         this.shown = firstKey == null || after == null ? null : firstKey.of(after);
         this.best = new LongHeap(Math.min(wanted, MOST_WAITING));
+    }
+
+    /** Has it find so many of the first matches too, and all that tie or nearly tie with those. Call it before it is given any. */
+    void keepFinalists(int wantedFinalists) {
+        depth = Math.max(wanted, wantedFinalists);
+        mostFinalists = Finalists.most();
+    }
+
+    private boolean keepsFinalists() {
+        return depth > wanted;
+    }
+
+    /** Ascending, every match from the {@link #shownKey} to the {@link #bar}. Null if too many tie. Call it before {@link #finish}. */
+    int @Nullable [] finalists() {
+        shedFinalists();
+        return keepsFinalists() ? Arrays.copyOf(docs, waiting) : null;
+    }
+
+    /** Gives up the worst keys until few enough documents are left, or no finalist is. */
+    private void shedFinalists() {
+        dropTheBeaten();
+        while (keepsFinalists() && waiting > mostFinalists) {
+            long worst = best.size() == 0 ? 0 : best.top();
+            while (best.size() > wanted && best.top() == worst) best.pop();
+            shrinkTo(best.size());
+            dropTheBeaten();
+        }
+    }
+
+    private void shrinkTo(int fewer) {
+        depth = Math.max(wanted, fewer);
+        while (best.size() > depth) best.pop();
+        raiseBar();
+    }
+
+    private void raiseBar() {
+        if (best.size() < depth) return;
+        long last = ~best.top();
+        bar = Math.min(bar, keepsFinalists() && firstKey != null ? firstKey.withMargin(last) : last);
+    }
+
+    long bar() {
+        return bar;
+    }
+
+    /** The key at which the last page ended, or the lowest. */
+    long shownKey() {
+        return shown == null ? Long.MIN_VALUE : shown;
     }
 
     private boolean isComputed() {
@@ -81,12 +134,13 @@ final class CompetitiveMatches implements MatchSink {
         batchKeys = ArrayUtil.growNoCopy(batchKeys, size);
         long[] found = batchKeys;
         if (firstKey != null) firstKey.read(batch, batchScores, size, found);
-        long first = shown == null ? Long.MIN_VALUE : shown;
+        long first = shownKey();
         for (int i = 0; i < size; i++) {
             long key = found[i];
             if (key <= bar && key >= first && admits(key))
                 add(key, base + batch[i], batchScores == null ? 0 : batchScores[i]);
         }
+        if (keepsFinalists() && waiting > 2 * mostFinalists) shedFinalists();
         if (waiting < mostWaiting) return;
         dropTheBeaten();
         if (waiting < mostWaiting / 2) return;
@@ -113,7 +167,7 @@ final class CompetitiveMatches implements MatchSink {
 
     /** The highest key with which a later document can get onto the page. */
     private long lastKey() {
-        return tiesByDoc && bar > Long.MIN_VALUE ? bar - 1 : bar;
+        return tiesByDoc && !keepsFinalists() && bar > Long.MIN_VALUE ? bar - 1 : bar;
     }
 
     @Override
@@ -126,16 +180,16 @@ final class CompetitiveMatches implements MatchSink {
     @Override
     public @Nullable NumberRange valuesOfInterest() {
         return firstKey instanceof FirstKey.Value value && bar < Long.MAX_VALUE
-                ? value.between(shown == null ? Long.MIN_VALUE : shown, lastKey())
+                ? value.between(shownKey(), lastKey())
                 : null;
     }
 
     private boolean admits(long key) {
         if (firstKey == null || (shown != null && key == shown)) return true;
-        if (best.size() < wanted) best.push(~key);
-        else if (key < bar) best.updateTop(~key);
-        else return !tiesByDoc;
-        if (best.size() == wanted) bar = ~best.top();
+        if (best.size() < depth) best.push(~key);
+        else if (key < ~best.top()) best.updateTop(~key);
+        else return !tiesByDoc || keepsFinalists();
+        raiseBar();
         return true;
     }
 
@@ -166,6 +220,7 @@ final class CompetitiveMatches implements MatchSink {
     void finish() throws IOException {
         if (passingOn != null) passingOn.finish();
         passingOn = null;
+        shrinkTo(wanted);
         dropTheBeaten();
         group.replay(new TopMatches(Arrays.copyOf(docs, waiting), scores, false), collector);
         waiting = 0;

@@ -42,7 +42,7 @@ final class CompiledRequest {
     final Conjunction hitQuery;
 
     /** What global aggregations count: all that the alias shows. */
-    final Query everything;
+    final Conjunction everything;
 
     private final @Nullable Query aliasFilter;
     final List<SortColumn> sort;
@@ -80,7 +80,8 @@ final class CompiledRequest {
         JsonNode aliasJson =
                 index.filter() == null ? null : Json.parse(index.filter().getBytes(StandardCharsets.UTF_8));
         this.aliasFilter = aliasJson == null ? null : compile(aliasJson);
-        this.everything = aliasFilter == null ? MatchAllDocsQuery.INSTANCE : new ConstantScoreQuery(aliasFilter);
+        this.everything = new Conjunction(
+                aliasFilter == null ? MatchAllDocsQuery.INSTANCE : new ConstantScoreQuery(aliasFilter), false, null);
         this.named = new HashMap<>();
         this.namedScores = request.refinements().namedScores();
         Query boosted = Queries.boost(

@@ -37,6 +37,11 @@ interface FirstKey {
         return false;
     }
 
+    /** A later key, which the documents that have this one will stay ahead of for a good while. */
+    default long withMargin(long key) {
+        return key;
+    }
+
     /** That of a sort value, as Lucene has it. */
     long of(Object value);
 
@@ -46,6 +51,17 @@ interface FirstKey {
     void read(int[] docs, float @Nullable [] scores, int size, long[] keys) throws IOException;
 
     final class Score implements FirstKey {
+        /** Scores drift by about a hundredth of this in a minute. */
+        private static final float MARGIN = 0.995f;
+        /** Below this, nothing bounds their rounding. */
+        private static final float LEAST_WITH_A_MARGIN = 1e-30f;
+
+        @Override
+        public long withMargin(long key) {
+            float score = scoreOf(key);
+            return score >= LEAST_WITH_A_MARGIN && score < Float.MAX_VALUE ? keyOf(score * MARGIN) : Long.MAX_VALUE;
+        }
+
         @Override
         public long of(Object value) {
             return keyOf((Float) value);

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.IntNode;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
+import io.sluice.search.kept.Question;
 import io.sluice.search.plan.StrategyAbandoned;
 import io.sluice.search.plan.Technique.Hits;
 import io.sluice.search.plan.Technique.Total;
@@ -98,9 +99,14 @@ final class HitFinder {
 
     /** The total is exact if it is at most the limit. */
     Matches find(int countLimit) throws IOException {
+        return find(countLimit, null);
+    }
+
+    /** @param question that of the group's shards and no others, if finalists are to be recalled and kept */
+    Matches find(int countLimit, @Nullable Question question) throws IOException {
         boolean countsWithHits = countLimit != SearchRequest.COUNT_NONE
                 && group.shards.getFirst().plan.allows(Total.FROM_HITS);
-        Page page = request.window() == 0 ? new Page(List.of(), null) : page(countsWithHits ? countLimit : 0);
+        Page page = request.window() == 0 ? new Page(List.of(), null) : page(countsWithHits ? countLimit : 0, question);
         if (!countsWithHits || page.total == null) {
             long total = count(countLimit);
             return matches(total, total > countLimit, page.hits);
@@ -109,8 +115,11 @@ final class HitFinder {
         return matches(page.total.value(), page.total.relation() != TotalHits.Relation.EQUAL_TO, page.hits);
     }
 
-    private Page page(int countLimit) throws IOException {
+    private Page page(int countLimit, @Nullable Question question) throws IOException {
         HitSearch search = new HitSearch(compiled, group, compiled.sort.isEmpty() ? Sort.RELEVANCE : sort(), pageEnd);
+        Finalists finalists = question == null ? null : Finalists.of(question, search);
+        Page known = finalists == null ? null : recalled(search.order(), finalists, countLimit);
+        if (known != null) return known;
         Set<Hits> abandoned = EnumSet.noneOf(Hits.class);
         while (true) {
             Hits strategy = Planner.forHits(search, countLimit, abandoned);
@@ -119,7 +128,7 @@ final class HitFinder {
                     case LUCENE, RANGE_MASK -> collected(countLimit);
                     case MATCH_LIST, PRUNED_SCAN ->
                         compiled.collapse == null
-                                ? ranked(search.order())
+                                ? ranked(search.order(), finalists)
                                 : rankedGroups(search.order(), compiled.collapse);
                     case FIRST_MATCHES, TOP_SCORES, VALUE_WALK, KEYWORD_WALK -> {
                         Page page = skipped(new BestHits(search, strategy));
@@ -153,14 +162,33 @@ final class HitFinder {
         return new Page(hits(top.scoreDocs), top.totalHits);
     }
 
-    private Page ranked(Sort order) throws IOException {
+    /** Null unless an earlier search's finalists reach to the end of the page. */
+    private @Nullable Page recalled(Sort order, Finalists finalists, int countLimit) throws IOException {
+        FirstKey key = FirstKey.of(order.getSort()[0], group);
+        Object shown = shown();
+        Finalists.Recalled earlier = finalists.recall(key == null || shown == null ? Long.MIN_VALUE : key.of(shown));
+        if (earlier == null) return null;
+        TopDocsCollector<?> collector = collector(Integer.MAX_VALUE);
+        CompetitiveMatches competitive = new CompetitiveMatches(group, order, shown, request.window(), collector);
+        group.rankAmong(earlier.candidates, compiled.hitQuery, competitive);
+        if (!earlier.reaches(competitive.bar())) return null;
+        competitive.finish();
+        return new Page(hits(collector.topDocs().scoreDocs), earlier.onUsed(countLimit));
+    }
+
+    /** The first sort value of the last page's last hit, if there was one. */
+    private @Nullable Object shown() {
+        if (compiled.sort.isEmpty()) return after == null ? null : after.score();
+        return pageEnd == null ? null : pageEnd.values()[0];
+    }
+
+    private Page ranked(Sort order, @Nullable Finalists finalists) throws IOException {
         // A collector that has counted enough prepares to skip, which is wasted if it is shown every match anyway.
         TopDocsCollector<?> collector = collector(Integer.MAX_VALUE);
-        Object shown = compiled.sort.isEmpty()
-                ? (after == null ? null : after.score())
-                : (pageEnd == null ? null : pageEnd.values()[0]);
-        CompetitiveMatches competitive = new CompetitiveMatches(group, order, shown, request.window(), collector);
+        CompetitiveMatches competitive = new CompetitiveMatches(group, order, shown(), request.window(), collector);
+        if (finalists != null) competitive.keepFinalists(finalists.depth(competitive.shownKey()));
         boolean sawAll = group.rank(compiled.hitQuery, competitive);
+        if (finalists != null) finalists.keep(competitive);
         competitive.finish();
         return new Page(hits(collector.topDocs().scoreDocs), sawAll ? exactly(competitive.seen()) : null);
     }

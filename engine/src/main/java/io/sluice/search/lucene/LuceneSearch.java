@@ -14,16 +14,12 @@ import io.sluice.search.aggregation.Scope;
 import io.sluice.search.aggregation.SegmentTerms;
 import io.sluice.search.aggregation.TallyBucket;
 import io.sluice.search.aggregation.Workspace;
-import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.SegmentColumns;
-import io.sluice.search.count.AggregationPhase;
-import io.sluice.search.count.CountCache;
+import io.sluice.search.column.TermIds;
 import io.sluice.search.hit.Candidates;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
-import io.sluice.search.match.Condition;
-import io.sluice.search.match.MatchList;
-import io.sluice.search.match.Scan;
+import io.sluice.search.kept.Question;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.NodeQuery;
 import io.sluice.search.message.NodeQuery.Share;
@@ -31,7 +27,6 @@ import io.sluice.search.message.NodeResult;
 import io.sluice.search.message.SearchContext;
 import io.sluice.search.plan.ShardPlan;
 import io.sluice.search.plan.Technique.Cache;
-import io.sluice.search.plan.Technique.Facets;
 import io.sluice.search.plan.Technique.Total;
 import io.sluice.search.plan.TechniqueCounts;
 import io.sluice.search.plan.Techniques;
@@ -71,7 +66,7 @@ public final class LuceneSearch {
     private final HitCaches keptHits;
     private final SegmentTerms terms;
     private final SegmentColumns columns;
-    private final CountCache kept;
+
     private final FilterCache filters;
     private final TechniqueCounts used = new TechniqueCounts();
     private final TechniqueCounts abandoned = new TechniqueCounts();
@@ -88,9 +83,9 @@ public final class LuceneSearch {
         this.limits = new SearchLimits(memory.heapBytes());
 
         this.terms = new SegmentTerms(memory);
-        this.kept = new CountCache(memory);
+
         this.keptHits = HitCaches.within(memory);
-        this.columns = new SegmentColumns(memory, kept::dropUsersOf);
+        this.columns = new SegmentColumns(memory, TermIds::drop);
         this.filters = new FilterCache(memory);
     }
 
@@ -128,8 +123,11 @@ public final class LuceneSearch {
         // A scroll counts and aggregates on its first page only.
         boolean firstPage = task.after() == null;
         Aggregations aggregations = firstPage ? task.body().aggregations() : Aggregations.NONE;
-        TallyBucket root = aggregations.isEmpty() ? null : run.count(aggregations, compiled -> compiled.query);
+        TallyBucket root = aggregations.isEmpty()
+                ? null
+                : run.count(aggregations, compiled -> compiled.query, share == Share.WHOLE);
         Matches matches = firstPage ? run.findAndCount(root, countLimit) : run.find(SearchRequest.COUNT_NONE);
+        run.recall.end();
         if (share == Share.WHOLE) matches = Candidates.fused(matches, request);
         List<Hit> hits = switch (share) {
             case WHOLE -> run.fetch(matches.hits(), request.from());
@@ -170,15 +168,15 @@ public final class LuceneSearch {
 
     /** One shard in one search. */
     private static final class Part {
-        final Object identity;
+
         final CompiledRequest compiled;
         final ShardScanner scanner;
         private @Nullable StoredDocuments documents;
         private InnerHits.@Nullable Finder innerHits;
         private @Nullable MatchedNames names;
 
-        Part(OpenShard shard, CompiledRequest compiled, ShardScanner scanner) {
-            this.identity = List.of(shard.index(), shard.reader().directory());
+        Part(CompiledRequest compiled, ShardScanner scanner) {
+
             this.compiled = compiled;
             this.scanner = scanner;
         }
@@ -226,6 +224,9 @@ public final class LuceneSearch {
         private int largestSegment;
         private final Map<IndexRef, CompiledRequest> byIndex = new LinkedHashMap<>();
         private final Map<Integer, Part> byRank = new LinkedHashMap<>();
+        private final List<ShardScanner> scanners = new ArrayList<>();
+        private final List<CompiledRequest> requests = new ArrayList<>();
+        private final Recall recall;
 
         /** They are claimed only once. Each helper would open them for itself, and each waiting shard keep its own. */
         private volatile boolean hasLargeFilters;
@@ -249,9 +250,11 @@ public final class LuceneSearch {
                 for (LeafReaderContext segment : scanner.getLeafContexts())
                     largestSegment = Math.max(largestSegment, segment.reader().maxDoc());
                 byRank.put(
-                        shard.rank(),
-                        new Part(shard, byIndex.computeIfAbsent(shard.index(), _ -> compile(shard)), scanner));
+                        shard.rank(), new Part(byIndex.computeIfAbsent(shard.index(), _ -> compile(shard)), scanner));
+                scanners.add(scanner);
+                requests.add(Objects.requireNonNull(byIndex.get(shard.index())));
             }
+            this.recall = new Recall(keptHits.answers(), scanners, requests);
         }
 
         private CompiledRequest compile(OpenShard shard) {
@@ -265,76 +268,28 @@ public final class LuceneSearch {
             if (strategy == Total.FROM_HITS) return find(countLimit);
             TallyBucket counted = strategy == Total.FROM_FACETS
                     ? Objects.requireNonNull(facets)
-                    : count(Aggregations.NONE, compiled -> compiled.hitQuery);
+                    : count(Aggregations.NONE, compiled -> compiled.hitQuery, true);
             for (Part part : byRank.values()) part.scanner.plan.onUsed(strategy);
             Matches matches = find(SearchRequest.COUNT_NONE);
             return new Matches(counted.count(), matches.maxScore(), matches.hits());
         }
 
-        TallyBucket count(Aggregations aggregations, Function<CompiledRequest, Conjunction> queries)
+        TallyBucket count(Aggregations aggregations, Function<CompiledRequest, Conjunction> queries, boolean whole)
                 throws IOException {
             cancellation.enter(CancellationCheck.Step.COUNT);
             Workspace workspace = new Workspace(limits.oneSearch(), cancellation::hold);
-            TallyBucket root = aggregations.newBucket(workspace);
-            cancellation.hold(AggregationPhase.bindingBytes(aggregations, byRank.size()));
-            AggregationPhase aggregationPhase = new AggregationPhase(aggregations, root, workspace, kept, this::lend);
-            for (Part part : byRank.values()) {
-                Conjunction query = queries.apply(part.compiled);
-                Facets strategy = Planner.forFacets(part.scanner, query, request.window() > 0);
-                part.scanner.plan.onUsed(strategy);
-                MatchList few = part.scanner.listFor(Facets.MATCH_LIST, query);
-                Scope scope = scope(part, query.whole, few == null ? Long.MAX_VALUE : few.size(), workspace);
-                if (few != null) scope.conditions().remember(query.whole, few);
-                switch (strategy) {
-                    case MATCH_LIST -> countAfresh(Objects.requireNonNull(few), aggregations, scope, root);
-                    case SCAN -> aggregationPhase.add(part.identity, scope, query.whole, false);
-                    case LUCENE -> countInLucene(part, aggregations.bind(scope, false), query.whole, root);
-                }
-                if (hasLargeFilters) aggregationPhase.finish();
-            }
-            aggregationPhase.finish();
-            if (aggregations.hasGlobal()) countGlobal(aggregations, root, workspace);
-            return root;
-        }
-
-        private static void countInLucene(Part part, Aggregations.Bound bound, Query query, TallyBucket root)
-                throws IOException {
-            part.scanner.forEachMatch(query, segment -> {
-                Aggregations.Filler filler = bound.open(segment);
-                return doc -> filler.collect(doc, root);
-            });
-        }
-
-        private void countAfresh(MatchList matches, Aggregations aggregations, Scope scope, TallyBucket root)
-                throws IOException {
-            if (aggregations.isEmpty()) {
-                root.addDocuments(matches.size());
-                return;
-            }
-            Aggregations.Bound bound = aggregations.bind(scope, false);
-            MatchBatch batch = MatchBatch.ofThisThread();
-            Condition listed = new Condition.Listed(matches);
-            for (LeafReaderContext segment : scope.searcher().getLeafContexts()) {
-                if (listed.rulesOut(segment)) continue;
-                Scan scan = new Scan(listed, segment, 0, segment.reader().maxDoc(), cancellation::check);
-                Aggregations.Filler filler = bound.open(segment);
-                while (scan.next(batch)) filler.collect(batch, root, cancellation::check);
-            }
-        }
-
-        /** The bucket's own count stays that of the query. */
-        private void countGlobal(Aggregations aggregations, TallyBucket root, Workspace workspace) throws IOException {
-            long matches = root.count();
-            AggregationPhase aggregationPhase = new AggregationPhase(aggregations, root, workspace, kept, this::lend);
-            for (Part part : byRank.values()) {
-                Query everything = part.compiled.everything;
-                Scope scope = scope(part, everything, Long.MAX_VALUE, workspace);
-                if (part.scanner.plan.allows(Facets.SCAN)) aggregationPhase.add(part.identity, scope, everything, true);
-                else countInLucene(part, aggregations.bind(scope, true), everything, root);
-                if (hasLargeFilters) aggregationPhase.finish();
-            }
-            aggregationPhase.finish();
-            root.addDocuments(matches - root.count());
+            if (scanners.isEmpty()) return aggregations.newBucket(workspace);
+            return new Counting(
+                            aggregations,
+                            workspace,
+                            scanners,
+                            requests,
+                            this::scope,
+                            recall,
+                            this::lend,
+                            () -> hasLargeFilters,
+                            whole)
+                    .count(queries, request.window() > 0);
         }
 
         private boolean lend(BooleanSupplier step) {
@@ -346,7 +301,8 @@ public final class LuceneSearch {
             return !hasLargeFilters && open.bytesForAnotherThread(largestSegment) <= limits.oneHelper();
         }
 
-        private Scope scope(Part part, Query counted, long candidates, Workspace workspace) {
+        private Scope scope(ShardScanner shard, Query counted, long candidates, Workspace workspace) {
+            Part part = Objects.requireNonNull(byRank.get(shard.rank));
             CompiledRequest compiled = part.compiled;
             return new Scope(
                     compiled.index.name(),
@@ -355,6 +311,7 @@ public final class LuceneSearch {
                     part.scanner.conditions(),
                     candidates,
                     new OpenFilters(compiled, part.scanner, () -> hasLargeFilters = true)::compile,
+                    _ -> {},
                     compiled::now,
                     terms,
                     workspace,
@@ -392,7 +349,14 @@ public final class LuceneSearch {
                     cancellation.hold(Math.min(compiled.request.window(), docs)
                             * Hit.memoryBytes(request.sort().size()));
                     try (ShardGroup group = new ShardGroup(shards)) {
-                        Matches first = new HitFinder(compiled, group, task.after(), task.mixedSort()).find(countLimit);
+                        Question question = shards.size() == scanners.size()
+                                        && task.after() == null
+                                        && compiled.request.window() > 0
+                                ? recall.about(each -> each.hitQuery)
+                                : null;
+                        Matches first = new HitFinder(compiled, group, task.after(), task.mixedSort())
+                                .find(countLimit, question);
+                        if (question != null) recall.keepsList(question);
                         found.add(RescorePhase.of(first, compiled, shards.getFirst(), request.window()));
                     }
                     // Every group's hits are kept until they are merged.

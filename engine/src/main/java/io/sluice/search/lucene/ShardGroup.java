@@ -1,8 +1,10 @@
 package io.sluice.search.lucene;
 
+import io.sluice.search.match.MatchList;
 import io.sluice.search.plan.Technique;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -11,6 +13,7 @@ import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.search.Collector;
 import org.apache.lucene.search.FilterCollector;
 import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.util.VectorUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +45,23 @@ final class ShardGroup implements Closeable {
         boolean all = true;
         for (int i = 0; i < starts.length; i++) all &= shards.get(i).rank(query, starts[i], sink);
         return all;
+    }
+
+    /** Gives the sink at least those of each shard's candidates that it has use for. */
+    void rankAmong(List<MatchList> candidates, Conjunction query, MatchSink sink) throws IOException {
+        for (int i = 0; i < starts.length; i++) {
+            if (candidates.get(i).size() > 0) new Ranking(shards.get(i), query, sink).run(candidates.get(i), starts[i]);
+        }
+    }
+
+    /** Those of some ascending documents that are in a segment of the shard at that place, as the segment numbers them. */
+    int[] within(int[] docs, int shard, LeafReaderContext segment) {
+        int base = starts[shard] + segment.docBase;
+        int from = VectorUtil.findNextGEQ(docs, base, 0, docs.length);
+        int[] own = Arrays.copyOfRange(
+                docs, from, VectorUtil.findNextGEQ(docs, base + segment.reader().maxDoc(), from, docs.length));
+        for (int i = 0; i < own.length; i++) own[i] -= base;
+        return own;
     }
 
     private interface Search {

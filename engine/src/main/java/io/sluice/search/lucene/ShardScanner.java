@@ -8,6 +8,7 @@ import io.sluice.query.limit.OpenClauses;
 import io.sluice.query.pattern.Expansions;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.SegmentColumns;
+import io.sluice.search.kept.Question;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
 import io.sluice.search.match.MatchList;
@@ -53,6 +54,9 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     private static final int LARGE_SEGMENT_DOCS = 100_000;
     private static final int FIRST_POSTINGS = 1_024;
 
+    /** @param conditions know what the query means in this shard */
+    private record Compiled(Conjunction query, Conditions conditions, Condition condition) {}
+
     final int rank;
     final ShardPlan plan;
     final ShardTermStates termStates;
@@ -60,8 +64,7 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     final SegmentColumns columns;
     final CancellationCheck cancellation;
     private final Map<Query, Query> expansions = new ConcurrentHashMap<>(1);
-    private @Nullable Conjunction compiledFor;
-    private @Nullable Condition condition;
+    private @Nullable Compiled compiled;
     private @Nullable Conjunction listedFor;
     private @Nullable MatchList shortlist;
 
@@ -141,8 +144,7 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
 
     private @Nullable MatchList listUpTo(Conjunction query, long most) throws IOException {
         if (most < 0) return null;
-        MatchList matches =
-                caches.listings().list(conditionOf(query), leafContexts, termStates, most, cancellation::check);
+        MatchList matches = MatchList.of(conditionOf(query), leafContexts, most, _ -> null, cancellation::check);
         if (matches != null) cancellation.hold((long) Integer.BYTES * matches.size());
         return matches;
     }
@@ -153,12 +155,28 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
         return query.equals(listedFor) && plan.allows(strategy) ? shortlist : null;
     }
 
+    /** Says that these are the query's matches. */
+    void adopt(Conjunction query, MatchList matches) {
+        listedFor = query;
+        shortlist = matches;
+    }
+
     /** The last is remembered. */
     Condition conditionOf(Conjunction query) throws IOException {
-        if (condition == null || !query.equals(compiledFor))
-            condition = conditions().of(query.whole);
-        compiledFor = query;
-        return condition;
+        return compile(query).condition;
+    }
+
+    Question.Shard asked(Conjunction query, long mappingVersion) throws IOException {
+        Compiled known = compile(query);
+        return new Question.Shard(known.conditions, query.whole, known.condition, mappingVersion);
+    }
+
+    private Compiled compile(Conjunction query) throws IOException {
+        if (compiled == null || !query.equals(compiled.query)) {
+            Conditions conditions = conditions();
+            compiled = new Compiled(query, conditions, conditions.of(query.whole));
+        }
+        return compiled;
     }
 
     /** The number of matches, if that is at most the limit, or else some number above the limit. */

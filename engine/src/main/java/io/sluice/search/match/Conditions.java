@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.lucene.index.LeafReader;
-import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -56,9 +55,6 @@ public final class Conditions {
     private final ShardTermStates termStates;
     private final SegmentColumns columns;
     private final Map<Query, Query> rewritten;
-    private final List<Weight> weights = new ArrayList<>();
-    private @Nullable Query listedFor;
-    private @Nullable MatchList listing;
 
     public Conditions(StoppableSearcher searcher, ShardTermStates termStates, SegmentColumns columns) {
         this(searcher, termStates, columns, new HashMap<>(4));
@@ -108,30 +104,6 @@ public final class Conditions {
 
     public SegmentColumns columns() {
         return columns;
-    }
-
-    /** The queries so far whose meaning may differ between shards, each with this one's: a fuzzy word, for one, stands for the nearest that the shard has. */
-    public Map<Query, Query> meanings() {
-        return Map.copyOf(rewritten);
-    }
-
-    /** Whether, given those meanings, only a document's own values decide if it matches. A least score fails this. */
-    public boolean dependOnlyOnTheDocument(LeafReaderContext segment) {
-        for (Weight weight : weights) {
-            if (!weight.isCacheable(segment)) return false;
-        }
-        return true;
-    }
-
-    /** Says that these are the query's matches. */
-    public void remember(Query query, MatchList matches) {
-        listedFor = query;
-        listing = matches;
-    }
-
-    /** What to {@link Scan} for a query with this condition. */
-    public Condition toScan(Query query, Condition condition) {
-        return listing != null && query.equals(listedFor) ? new Condition.Listed(listing) : condition;
     }
 
     public Condition of(Query query) throws IOException {
@@ -236,7 +208,7 @@ public final class Conditions {
         NumberRange range = NumberRange.of(query);
         if (range != null && plan().allows(Technique.Query.MATCHERS))
             return new Condition.InRange(range, weight, columns);
-        weights.add(weight);
+
         return new Condition.Other(weight, false);
     }
 

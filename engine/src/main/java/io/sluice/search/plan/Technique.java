@@ -59,7 +59,7 @@ public sealed interface Technique {
         MATCH_LIST,
         /** They are scanned up to the limit. */
         SCAN,
-        /** All are counted as for aggregations: from a list, or in tiers of segments whose counts are cached. */
+        /** All are counted as for aggregations: from a list or a scan, so that the count can be kept. */
         AS_FACETS;
 
         @Override
@@ -74,7 +74,7 @@ public sealed interface Technique {
         LUCENE,
         /** In batches, from a short list of the matches. */
         MATCH_LIST,
-        /** In batches, from a scan of each tier of segments. Idle threads may help, and the counts may be cached. */
+        /** In batches, from a scan or a long list. Idle threads may help. */
         SCAN;
 
         @Override
@@ -117,8 +117,10 @@ public sealed interface Technique {
         UNIONS,
         /** The lengths of much-scored fields, from which postings get their impacts. */
         NORMS,
-        /** The match lists of recent searches. */
+        /** Every match of recent searches that had few. This and the next, with {@link #COUNTS}, are the parts of kept answers. */
         LISTINGS,
+        /** The first matches of those that had more, in some order. */
+        PAGES,
         /** The documents that came near the page of a recent search by {@link Hits#TOP_SCORES}. */
         FINALISTS,
         /** The matches of frequent clauses that are left to Lucene. */
@@ -127,7 +129,7 @@ public sealed interface Technique {
         COLUMNS,
         /** Packed keywords, with copies of numbers beside them. */
         ROWS,
-        /** The buckets of recent aggregations. */
+        /** The buckets of recent aggregations, less those that are far from being shown. */
         COUNTS,
         FACET_TERMS;
 

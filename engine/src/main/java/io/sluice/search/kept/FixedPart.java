@@ -1,4 +1,4 @@
-package io.sluice.search.count;
+package io.sluice.search.kept;
 
 import io.sluice.search.match.Condition;
 import java.util.ArrayList;
