@@ -64,9 +64,9 @@ final class IndexedTokensTest {
         "stopped,false",
         "cut,false",
         "english,false",
-        "starts,false",
-        "pairs,false",
-        "alike,false"
+        "starts,true",
+        "pairs,true",
+        "alike,true"
     })
     void aTextHasItsAnalyzersTokens(String analyzer, boolean takesAShortcut) throws IOException {
         Schema schema = schema(analyzer, true);

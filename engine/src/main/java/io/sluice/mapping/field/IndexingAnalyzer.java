@@ -1,5 +1,7 @@
 package io.sluice.mapping.field;
 
+import org.jspecify.annotations.Nullable;
+import io.sluice.index.document.TokenList;
 import io.sluice.index.document.ListedTokens;
 import io.sluice.mapping.analysis.Analyzers;
 import java.io.IOException;
@@ -44,11 +46,14 @@ final class IndexingAnalyzer extends AnalyzerWrapper {
     /**
      * A field that brings this analyzer along. The index writer's own has no say, so a document is indexed by the schema
      * that parsed it, whatever the index's analysis is by then.
+     *
+     * @param known the text's tokens, if they have been made already
      */
-    Field field(String name, String text, FieldType type) {
+    Field field(String name, String text, FieldType type, @Nullable TokenList known) {
         return new Field(name, text, type) {
             @Override
             public TokenStream tokenStream(Analyzer ofWriter, TokenStream reuse) {
+                if (known != null) return ListedTokens.of(known, positionGap, reuse);
                 TokenStream listed = isStandard ? ListedTokens.ofStandard(text, positionGap, reuse) : null;
                 if (listed != null) return listed;
                 return tokensOf(IndexingAnalyzer.this, text.length(), used -> used.tokenStream(name, text));

@@ -1,5 +1,8 @@
 package io.sluice.mapping.field;
 
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.jspecify.annotations.Nullable;
+import io.sluice.index.document.TokenList;
 import com.fasterxml.jackson.core.JsonToken;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
@@ -32,6 +35,11 @@ import org.apache.lucene.util.BytesRef;
 public final class MappedText extends MappedTerms {
     /** A shorter text could hold a term that is too long only if its analyzer made it 32 times longer. */
     private static final int SAFE_LENGTH = 1024;
+
+    /** As of a title. */
+    private static final int LONGEST_KEPT = 256;
+
+    private static final int MOST_KEPT_BYTES = 8 << 10;
 
     private enum Postings {
         DOCS,
@@ -134,33 +142,41 @@ public final class MappedText extends MappedTerms {
         }
         // The standard and language analyzers cut long words, so they are spared this second pass.
         boolean mayHaveLongTerm = text.length() > SAFE_LENGTH && !(analyzer instanceof StopwordAnalyzerBase);
-        if (alwaysMeasured || mayHaveLongTerm || !meter.trusts(text)) measure(text, meter, _ -> {});
-        out.add(indexingAnalyzer.field(name(), text, luceneType));
+        boolean measured = alwaysMeasured || mayHaveLongTerm || !meter.trusts(text);
+        out.add(indexingAnalyzer.field(name(), text, luceneType, measured ? measure(text, meter, _ -> {}) : null));
     }
 
     private void indexWithDocValues(String text, AnalysisMeter meter, List<IndexableField> out) {
         Set<BytesRef> terms = new LinkedHashSet<>();
-        measure(text, meter, term -> {
+        TokenList tokens = measure(text, meter, term -> {
             if (terms.add(BytesRef.deepCopyOf(term))) meter.addBytes(AnalysisMeter.bytesOfKeptToken(term.length));
         });
         for (BytesRef term : terms) out.add(new SortedSetDocValuesField(name(), term));
         // Lucene wants doc values wherever the field is, so a text without terms only shows that it exists.
-        out.add(terms.isEmpty() ? listing(name()) : indexingAnalyzer.field(name(), text, luceneType));
+        out.add(terms.isEmpty() ? listing(name()) : indexingAnalyzer.field(name(), text, luceneType, tokens));
     }
 
-    private void measure(String text, AnalysisMeter meter, Consumer<BytesRef> onTerm) {
+    /** Returns the tokens of a short text, so that it is analyzed only once. Null if the analyzer must make them again. */
+    private @Nullable TokenList measure(String text, AnalysisMeter meter, Consumer<BytesRef> onTerm) {
         meter.addText(analyzer, text.length());
         try (TokenStream tokens = IndexingAnalyzer.tokensOf(
                 analyzer, text.length(), used -> used.tokenStream(name(), meter.timed(new StringReader(text))))) {
             TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
+            PositionIncrementAttribute increment = tokens.addAttribute(PositionIncrementAttribute.class);
+            TokenList kept = text.length() <= LONGEST_KEPT ? new TokenList() : null;
             tokens.reset();
             while (tokens.incrementToken()) {
                 BytesRef bytes = term.getBytesRef();
                 requireIndexable(bytes);
                 meter.addTerm(name(), bytes);
                 onTerm.accept(bytes);
+                if (kept != null) kept.add(bytes, increment.getPositionIncrement());
+                if (kept != null && (kept.heapBytes() > MOST_KEPT_BYTES || kept.increment(0) == 0)) kept = null;
             }
             tokens.end();
+            if (kept == null || increment.getPositionIncrement() > 0) return null;
+            meter.addBytes(kept.heapBytes());
+            return kept;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -23,14 +23,14 @@ final class LoadPace {
     /** Above a shard's rate in a sale. The shards that get this much are one load, if together they get enough for one. */
     private static final long FED_BYTES = 2 << 20;
 
-    /** A writer of two cores indexes little more. */
-    private static final long FED_TOGETHER_BYTES = 16 << 20;
+    /** A writer of one core indexes little more. */
+    private static final long FED_TOGETHER_BYTES = 12 << 20;
 
     /** What a document costs to index beside its bytes. */
     private static final int BYTES_FOR_A_DOCUMENT = 200;
 
     private final AtomicLong thisPeriod = new AtomicLong();
-    /** Since the last period with less than {@link #FILLING_BYTES}. */
+    /** Since the last period with less than {@link #FED_BYTES}. */
     private final AtomicLong documentsInARow = new AtomicLong();
 
     /** The sources that updates have had to read. Deciding those takes threads too, but makes no segments. */
@@ -53,7 +53,7 @@ final class LoadPace {
     void tick() {
         readLastPeriod = readThisPeriod.getAndSet(0);
         lastPeriod = thisPeriod.getAndSet(0);
-        if (lastPeriod < FILLING_BYTES) documentsInARow.set(0);
+        if (lastPeriod < FED_BYTES) documentsInARow.set(0);
     }
 
     int threads() {
@@ -74,8 +74,10 @@ final class LoadPace {
      * @param fedTogether the sum of {@link #fedBytes} over the node's primaries
      */
     Load load(long shardDocs, LongSupplier fedTogether) {
-        if (recentBytes() >= (2 * documentsInARow.get() >= shardDocs ? FILLING_BYTES : LOADING_BYTES)) return Load.FULL;
-        return fedBytes() > 0 && fedTogether.getAsLong() >= FED_TOGETHER_BYTES ? Load.THIN : Load.NONE;
+        boolean fills = 2 * documentsInARow.get() >= shardDocs;
+        if (recentBytes() >= (fills ? FILLING_BYTES : LOADING_BYTES)) return Load.FULL;
+        if (fedBytes() == 0 || fedTogether.getAsLong() < FED_TOGETHER_BYTES) return Load.NONE;
+        return fills ? Load.FULL : Load.THIN;
     }
 
     /** What it has indexed lately, if that is more than everyday updates bring. */

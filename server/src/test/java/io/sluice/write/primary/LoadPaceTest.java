@@ -29,6 +29,7 @@ final class LoadPaceTest {
     void soIsOneThatIsSpreadOverManyShardsButASaleIsNot() {
         periods(1, 1_500);
         assertThat(pace.load(30_000_000, () -> 8 * pace.fedBytes())).isEqualTo(Load.THIN);
+        assertThat(pace.load(1_500, () -> 8 * pace.fedBytes())).isEqualTo(Load.FULL);
         periods(1, 700);
         assertThat(pace.load(30_000_000, () -> 1L << 30)).isEqualTo(Load.NONE);
     }
