@@ -49,6 +49,10 @@ final class MergeInput {
         return term.compareTo(other.term);
     }
 
+    long totalTermFreq() throws IOException {
+        return terms.totalTermFreq();
+    }
+
     void openPostings(int flags) throws IOException {
         postings = terms.postings(postings, flags);
     }
