@@ -1,6 +1,7 @@
 package io.sluice.cluster;
 
 import io.sluice.id.ShardId;
+import io.sluice.schema.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -104,8 +105,19 @@ public record Layout(
      *
      * @param replicas how many its index asks for
      * @param copies the nodes that should end up with a copy, the primary's first
+     * @param spreadFromBytesPerSecond unless 0, that node has the primary only for a feed, of which the group's writer took so much alone
      */
-    public record Goal(int group, int replicas, List<String> copies, Pin pin, Order order) {
+    public record Goal(
+            int group,
+            int replicas,
+            List<String> copies,
+            Pin pin,
+            Order order,
+            @Tag(1) long spreadFromBytesPerSecond) {
+        public Goal(int group, int replicas, List<String> copies, Pin pin, Order order) {
+            this(group, replicas, copies, pin, order, 0);
+        }
+
         /** For a shard that no operator has moved. */
         public Goal(int group, int replicas, List<String> copies, Pin pin) {
             this(group, replicas, copies, pin, Order.NONE);

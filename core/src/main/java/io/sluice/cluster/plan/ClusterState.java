@@ -125,6 +125,8 @@ final class ClusterState {
         shard.pin = assignment.goal().pin();
         shard.order = assignment.goal().order();
         shard.setGoal(assignment.goal().copies().stream().map(this::node).toList());
+        shard.spreadFromBytesPerSecond = assignment.goal().spreadFromBytesPerSecond();
+        if (shard.spreadFromBytesPerSecond > 0) shard.feedsOn = shard.goal().getFirst();
         if (assignment.goal().group() != 0)
             shard.moveHome(groups.withId(assignment.goal().group()));
         shard.goal().reversed().stream()

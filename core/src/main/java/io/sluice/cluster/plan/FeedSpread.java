@@ -16,8 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Hands a group's primaries to its other members while a feed fills the writer, and takes them back afterwards. Those members have the
- * files already, so a move copies nothing. A new controller knows of no spread: it gathers the primaries, and spreads them again if
- * the feed goes on. journal/spreading-feeds.md has the measurements.
+ * files already, so a move copies nothing. journal/spreading-feeds.md has the measurements.
  */
 final class FeedSpread {
     private static final Logger LOG = LoggerFactory.getLogger(FeedSpread.class);
@@ -60,6 +59,7 @@ final class FeedSpread {
     private final ClusterState state;
     private final RequestShares shares;
     private final Map<Group, Feed> feeds = new HashMap<>();
+    private boolean resumed;
 
     FeedSpread(ClusterState state, RequestShares shares) {
         this.state = state;
@@ -69,6 +69,7 @@ final class FeedSpread {
     /** Call it every five seconds, which is how often nodes report their costs. */
     void round(long nowMillis) {
         feeds.keySet().retainAll(Set.copyOf(state.groups.all()));
+        if (!resumed) resume(nowMillis);
         int promised =
                 feeds.keySet().stream().mapToInt(FeedSpread::requestsToCome).sum();
         for (Group group : state.groups.all()) {
@@ -96,8 +97,19 @@ final class FeedSpread {
                     && spread(group, fed)) {
                 if (!isSpread) feed.aloneBytesPerSecond = totalOf(fed);
                 if (!isSpread) promised += RequestShares.needOfSpreading(group);
+                fed.forEach(shard -> shard.spreadFromBytesPerSecond = feed.aloneBytesPerSecond);
                 feed.actsAtMillis = nowMillis + SETTLING_MILLIS;
             }
+        }
+    }
+
+    /** A controller that is given primaries passes its office on, so a spread often begins with a new one. */
+    private void resume(long nowMillis) {
+        resumed = true;
+        for (ShardState shard : state.shards.values()) {
+            if (shard.feedsOn == null || shard.home == null) continue;
+            feeds.computeIfAbsent(shard.home, _ -> new Feed(nowMillis + SETTLING_MILLIS)).aloneBytesPerSecond =
+                    shard.spreadFromBytesPerSecond;
         }
     }
 

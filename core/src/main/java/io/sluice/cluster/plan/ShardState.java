@@ -36,6 +36,9 @@ final class ShardState {
     @Nullable
     NodeState feedsOn;
 
+    /** What its group's writer took of that feed alone. */
+    long spreadFromBytesPerSecond;
+
     /** The shards whose files it started with. */
     List<ShardState> lenders = List.of();
 
@@ -191,7 +194,13 @@ final class ShardState {
                 handOver,
                 names(replicas.stream()),
                 names(replicas.stream().filter(loading::contains)),
-                new Layout.Goal(home == null ? 0 : home.id, wantedReplicas, names(goal.stream()), pin, order));
+                new Layout.Goal(
+                        home == null ? 0 : home.id,
+                        wantedReplicas,
+                        names(goal.stream()),
+                        pin,
+                        order,
+                        feedsOn != null && isMeantToLead(feedsOn) ? spreadFromBytesPerSecond : 0));
     }
 
     private static List<String> names(Stream<NodeState> nodes) {

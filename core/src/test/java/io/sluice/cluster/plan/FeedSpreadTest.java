@@ -76,6 +76,15 @@ class FeedSpreadTest {
     }
 
     @Test
+    void aNewControllerGoesOnWithIt() {
+        feed(5, 0.05);
+        cluster.run(ofSeconds(20));
+        cluster.invariant = () -> assertThat(cluster.writers()).hasSize(4);
+        cluster.elect(PlannedCluster.name(3), cluster.layout());
+        cluster.run(ofMinutes(1));
+    }
+
+    @Test
     void aLostNodeOrControllerLeavesEveryShardAPrimaryAndAllAreGatheredInTheEnd() {
         feed(5, 0.05);
         cluster.run(ofSeconds(20));

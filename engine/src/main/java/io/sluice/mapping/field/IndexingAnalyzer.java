@@ -1,8 +1,7 @@
 package io.sluice.mapping.field;
 
-import org.jspecify.annotations.Nullable;
-import io.sluice.index.document.TokenList;
 import io.sluice.index.document.ListedTokens;
+import io.sluice.index.document.TokenList;
 import io.sluice.mapping.analysis.Analyzers;
 import java.io.IOException;
 import java.util.function.Function;
@@ -15,6 +14,7 @@ import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.FieldType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A text field's analyzer as the index writer uses it. Some legal chains make offsets go backward or start before the

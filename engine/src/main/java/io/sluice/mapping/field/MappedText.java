@@ -1,10 +1,8 @@
 package io.sluice.mapping.field;
 
-import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
-import org.jspecify.annotations.Nullable;
-import io.sluice.index.document.TokenList;
 import com.fasterxml.jackson.core.JsonToken;
 import io.sluice.error.SluiceException;
+import io.sluice.index.document.TokenList;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.Analyzers;
@@ -20,6 +18,7 @@ import java.util.function.LongSupplier;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.StopwordAnalyzerBase;
 import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.document.FieldType;
 import org.apache.lucene.document.SortedSetDocValuesField;
@@ -30,6 +29,7 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** A string that an analyzer splits into terms. */
 public final class MappedText extends MappedTerms {

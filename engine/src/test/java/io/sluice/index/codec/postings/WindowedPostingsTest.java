@@ -35,7 +35,9 @@ final class WindowedPostingsTest {
     @ParameterizedTest
     @EnumSource(names = {"DOCS", "DOCS_AND_FREQS", "DOCS_AND_FREQS_AND_POSITIONS"})
     void aWideMergeIsLucenes(IndexOptions options) throws IOException {
-        assertThat(merged(new SluiceCodec(), options)).hasSizeGreaterThan(DOCS).isEqualTo(merged(new Lucene104Codec(), options));
+        assertThat(merged(new SluiceCodec(), options))
+                .hasSizeGreaterThan(DOCS)
+                .isEqualTo(merged(new Lucene104Codec(), options));
     }
 
     private static int[] merged(Codec codec, IndexOptions options) throws IOException {
@@ -53,8 +55,10 @@ final class WindowedPostingsTest {
                         .setMergePolicy(allAtOnce))) {
             for (int doc = 0; doc < DOCS; doc++) {
                 StringBuilder text = new StringBuilder("all");
-                for (int left = random.nextInt(5); left > 0; left--) text.append(' ').append(random.nextInt(1 << random.nextInt(16)));
-                writer.addDocument(List.of(new Field("text", text, type), new NumericDocValuesField("key", Integer.reverse(doc))));
+                for (int left = random.nextInt(5); left > 0; left--)
+                    text.append(' ').append(random.nextInt(1 << random.nextInt(16)));
+                writer.addDocument(
+                        List.of(new Field("text", text, type), new NumericDocValuesField("key", Integer.reverse(doc))));
             }
             writer.deleteDocuments(new Term("text", "7"));
             writer.forceMerge(1);
