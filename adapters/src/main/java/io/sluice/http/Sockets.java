@@ -5,6 +5,7 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.util.function.ToLongFunction;
 
@@ -61,6 +62,14 @@ public final class Sockets {
         } catch (ChannelException _) {
             return true;
         }
+    }
+
+    /**
+     * Without the native transport, hands the kernel what it now has room for. It would ask for more only once a third of its buffer
+     * is free, and nothing else shows that a slow peer is reading. For the channel's event loop.
+     */
+    public static void offerMore(Channel channel) {
+        if (channel.unsafe() instanceof AbstractNioChannel.NioUnsafe socket) socket.forceFlush();
     }
 
     /** Whether the peer has taken data within that time. Only Linux tells, so elsewhere it is false. */

@@ -22,6 +22,7 @@ import io.sluice.tool.export.ExportCommand;
 import io.sluice.tool.load.LoadCommand;
 import io.sluice.tool.verify.VerifyCommand;
 import java.nio.file.FileSystemException;
+import java.security.Security;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +66,18 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        keepAddressesBriefly();
         System.exit(commandLine().execute(arguments));
+    }
+
+    /**
+     * A pod comes back at a new address, and S3 stops naming a bad one, which the JVM would overlook for 30 s. The last answer still
+     * serves while the name server fails. It must be set before the first look-up.
+     */
+    private static void keepAddressesBriefly() {
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
+        Security.setProperty("networkaddress.cache.stale.ttl", "3600");
     }
 
     static CommandLine commandLine() {

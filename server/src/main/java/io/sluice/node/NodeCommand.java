@@ -130,6 +130,7 @@ public final class NodeCommand implements Callable<Integer> {
         System.setProperty(
                 "jdk.virtualThreadScheduler.parallelism",
                 String.valueOf(Runtime.getRuntime().availableProcessors() + 16));
+        NativeLibraries.load(directory);
         LowPriority.forOptimizingCompiler();
         HeapPages.keepAhead();
         Node node = new Node(this);

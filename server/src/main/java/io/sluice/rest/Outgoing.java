@@ -50,6 +50,7 @@ final class Outgoing {
      * @param periodsLeft how long the rest may take at the least rate, which bounds a client that takes a byte at a time
      */
     private static void watch(Channel channel, Future<Void> written, long unsentBefore, int periodsLeft) {
+        Sockets.offerMore(channel);
         ChannelOutboundBuffer queue = channel.unsafe().outboundBuffer();
         if (queue == null || written.isComplete()) return;
         long unsent = queue.totalPendingWriteBytes() - queue.currentProgress();

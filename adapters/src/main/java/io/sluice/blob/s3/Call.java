@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledFuture;
@@ -20,6 +21,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.Abortable;
@@ -232,11 +234,22 @@ final class Call {
         if (request != null) Thread.startVirtualThread(request::abort);
     }
 
+    /** S3 names the right region only in a header, when it redirects a request or refuses its signature. */
+    private static String regionNamedIn(SdkServiceException reply) {
+        if (!(reply instanceof AwsServiceException known) || known.awsErrorDetails() == null) return "";
+        if (reply.statusCode() != 301 && reply.statusCode() != 400) return "";
+        return Optional.ofNullable(known.awsErrorDetails().sdkHttpResponse())
+                .flatMap(response -> response.firstMatchingHeader("x-amz-bucket-region"))
+                .map(region -> ". The bucket is in " + region + ", which --region must name")
+                .orElse("");
+    }
+
     private BlobException classify(Throwable failure) {
         if (failure instanceof BlobException known) return known;
         if (localFailure != null) return new BlobException(Kind.LOCAL, description + ": " + localFailure, localFailure);
         if (failure instanceof SdkServiceException reply) {
-            return new BlobException(ErrorReplies.kindOf(reply), description + ": " + reply.getMessage(), reply);
+            return new BlobException(
+                    ErrorReplies.kindOf(reply), description + ": " + reply.getMessage() + regionNamedIn(reply), reply);
         }
         return new BlobException(Kind.UNKNOWN, description + ": " + (abandoned ? "timed out" : failure), failure);
     }

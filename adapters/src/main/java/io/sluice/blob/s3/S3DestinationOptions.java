@@ -24,8 +24,8 @@ public final class S3DestinationOptions {
             description = "The bucket to copy to, which must exist.")
     private String bucket;
 
-    @Option(names = "--to-region", paramLabel = "REGION", description = "That bucket's region.")
-    private String region = S3Settings.DEFAULT_REGION;
+    @Option(names = "--to-region", paramLabel = "REGION", description = "As --region, for that bucket.")
+    private @Nullable String region;
 
     @Option(names = "--to-credentials", paramLabel = "FILE", description = "As --store-credentials, for that bucket.")
     private @Nullable Path credentialsFile;

@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
+import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
+import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 
 /** The options of every command that uses the bucket, as a picocli mixin. */
 public final class S3Options {
@@ -24,8 +28,11 @@ public final class S3Options {
     @Option(names = "--bucket", description = "The bucket, which is for this cluster alone.")
     private String bucket = S3Settings.DEFAULT_BUCKET;
 
-    @Option(names = "--region", description = "The bucket's region.")
-    private String region = S3Settings.DEFAULT_REGION;
+    @Option(
+            names = "--region",
+            description =
+                    "The bucket's region. With --aws-credentials or on Amazon S3 it is AWS_REGION or the profile's, and otherwise us-east-1.")
+    private @Nullable String region;
 
     @Option(
             names = "--store-credentials",
@@ -47,7 +54,7 @@ public final class S3Options {
     S3Options(
             List<URI> endpoints,
             String bucket,
-            String region,
+            @Nullable String region,
             @Nullable Path credentialsFile,
             boolean awsCredentials,
             @Nullable Path trustedCa) {
@@ -84,10 +91,22 @@ public final class S3Options {
                 trustedCa == null ? security.authorityFile() : trustedCa);
     }
 
+    /** The SDK's own chain would go on to ask the machine's metadata address. */
+    private String region() {
+        if (region != null) return region;
+        if (!awsCredentials && !endpoints.isEmpty()) return S3Settings.DEFAULT_REGION;
+        return new AwsRegionProviderChain(
+                        new SystemSettingsRegionProvider(),
+                        new AwsProfileRegionProvider(),
+                        () -> Region.of(S3Settings.DEFAULT_REGION))
+                .getRegion()
+                .id();
+    }
+
     private S3Settings settings(String clientName, AwsCredentialsProvider credentials, @Nullable Path authority) {
         return new S3Settings(
                 endpoints,
-                region,
+                region(),
                 bucket,
                 credentials,
                 clientName,

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.hc.client5.http.SystemDefaultDnsResolver;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkServiceException;
@@ -22,12 +23,16 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /** Configures the SDK to send each request once, with as little work on its body as S3 allows. */
 final class SdkClients {
+    /** Then the next address is tried. It allows for one lost packet, which Linux sends again after a second. */
+    private static final Duration CONNECTION_TIMEOUT = Duration.ofMillis(1_500);
+
     private SdkClients() {}
 
     static SdkHttpClient http(S3Settings settings) {
         Apache5HttpClient.Builder builder = Apache5HttpClient.builder()
                 .maxConnections(settings.maxConnections())
-                .connectionTimeout(settings.stallTimeout())
+                .dnsResolver(new StoreAddresses(SystemDefaultDnsResolver.INSTANCE))
+                .connectionTimeout(CONNECTION_TIMEOUT)
                 .connectionAcquisitionTimeout(settings.stallTimeout())
                 // Call's deadline stands in for it, and also covers a blocked write.
                 .socketTimeout(Duration.ZERO)

@@ -14,6 +14,9 @@ import java.util.function.LongConsumer;
 final class ObjectCopy {
     static final int PART_BYTES = 16 << 20;
 
+    /** S3's limit. */
+    private static final int MOST_PARTS = 10_000;
+
     private final Fibers fibers;
     private final Requests from;
     private final Requests to;
@@ -48,15 +51,17 @@ final class ObjectCopy {
     private void copyInParts(BlobStore.Start start, LongConsumer onBytes) {
         BlobStore.Upload upload = new BlobStore.Upload(key, to.send(storeRequest(0), store -> store.startUpload(key)));
         List<String> receipts = new ArrayList<>();
-        for (long offset = 0; offset < start.length(); offset += PART_BYTES) {
+        int partBytes = laterPartBytes(start.length());
+        for (long offset = 0; offset < start.length(); ) {
             byte[] part = offset == 0
                     ? start.bytes()
-                    : from.read(key, offset, (int) Math.min(PART_BYTES, start.length() - offset));
+                    : from.read(key, offset, (int) Math.min(partBytes, start.length() - offset));
             take(offset, part);
             int number = receipts.size() + 1;
             receipts.add(to.send(
                     storeRequest(part.length), store -> store.uploadPart(upload, number, BlobStore.Body.of(part))));
             onBytes.accept(part.length);
+            offset += part.length;
         }
         requireIntact();
         try {
@@ -65,6 +70,11 @@ final class ObjectCopy {
             // An upload that was completed by a try whose reply was lost is not found.
             if (!needed.areWholeIn(to, fibers)) throw e;
         }
+    }
+
+    /** The first part is read before the object's length is known. */
+    static int laterPartBytes(long length) {
+        return Math.toIntExact(Math.max(PART_BYTES, Math.ceilDiv(length - PART_BYTES, MOST_PARTS - 1)));
     }
 
     private void take(long offset, byte[] part) {

@@ -83,8 +83,9 @@ public final class WholeFile {
                 onRead.accept(count);
             }
             return in.length() == file.length() && (int) checksum.getValue() == file.checksum();
-        } catch (IOException | UnsupportedOperationException _) {
-            // Not every file system can, so the usual way has the last word.
+        } catch (IOException | UnsupportedOperationException | IllegalArgumentException _) {
+            // Not every file system can, nor one whose blocks are larger than the buffer, so the usual way has the last
+            // word.
             return matches(path, file, onRead);
         }
     }
