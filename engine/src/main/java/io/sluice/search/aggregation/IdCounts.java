@@ -2,6 +2,7 @@ package io.sluice.search.aggregation;
 
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.PackedTerms;
+import io.sluice.search.column.RowLanes;
 import io.sluice.search.column.TermIds;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
@@ -194,21 +195,14 @@ final class IdCounts {
         }
         int[] counts = all;
         LongArrayList listed = new LongArrayList(256);
-        for (int least = 1, id = nextReaching(counts, 0, least);
+        for (int least = 1, id = RowLanes.nextReaching(counts, 0, least);
                 id < counts.length;
-                id = nextReaching(counts, id + 1, least)) {
+                id = RowLanes.nextReaching(counts, id + 1, least)) {
             listed.add(entry(id, counts[id]));
             if (counts[id] <= top.top()) continue;
             least = enough.applyAsInt((int) top.updateTop(counts[id]));
         }
         return listed.toArray();
-    }
-
-    private static int nextReaching(int[] counts, int from, int least) {
-        for (int id = from; id < counts.length; id++) {
-            if (counts[id] >= least) return id;
-        }
-        return counts.length;
     }
 
     private long sum() {

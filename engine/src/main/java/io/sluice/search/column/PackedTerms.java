@@ -49,7 +49,7 @@ public final class PackedTerms {
     }
 
     boolean isOf(TermIds ids) {
-        return dictionary.equals(ids.identity);
+        return dictionary.equals(ids.weakly);
     }
 
     Rows rows() {
@@ -78,6 +78,25 @@ public final class PackedTerms {
     public void count(MatchBatch batch, int[] counts) {
         long[] found = rows.gather(batch, shift, width());
         int offset = rows.offsetOf(shift, width());
+        if (RowLanes.countsFew(batch.size(), highestId))
+            RowLanes.countFew(found, batch.size(), offset, bits, slots, batch.codes(), counts);
+        else if (RowLanes.compresses(batch.size())) countCompressed(found, batch, offset, counts);
+        else countEach(found, batch, offset, counts);
+        if (spill != null) spill.ids().count(spilledPlaces(spill, batch, found), counts);
+    }
+
+    /** Empty slots and long runs are taken out first. */
+    private void countCompressed(long[] found, MatchBatch batch, int offset, int[] counts) {
+        int[] ids = batch.narrowCodes();
+        for (int slot = 0; slot < slots; slot++) {
+            RowLanes.extract(found, batch.size(), offset + slot * bits, mask(), ids);
+            int full = RowLanes.keepBelow(ids, batch.size(), Integer.MAX_VALUE);
+            if (slot == 0) counts[TermIds.NONE] += batch.size() - full;
+            countIds(ids, slot == 0 ? RowLanes.countRuns(ids, full, counts) : full, counts);
+        }
+    }
+
+    private void countEach(long[] found, MatchBatch batch, int offset, int[] counts) {
         countSlot(found, batch.size(), offset, mask(), counts);
         int firstSpare = counts.length - SPARE_COUNTS;
         for (int slot = 1; slot < slots; slot++) {
@@ -88,7 +107,6 @@ public final class PackedTerms {
             }
         }
         Arrays.fill(counts, firstSpare, counts.length, 0);
-        if (spill != null) spill.ids().count(spilledPlaces(spill, batch, found), counts);
     }
 
     /** Later slots are often empty, and each step on one count waits for the last. So empty ones take the spare counts in turn. */

@@ -83,6 +83,10 @@ final class RowNumbers {
     private static int listUnmarked(long[] found, int size, int offset, int bits, int[] codes) {
         int withMark = -1 >>> ~bits;
         int mark = 1 << bits;
+        if (RowLanes.compresses(size)) {
+            RowLanes.extract(found, size, offset, withMark, codes);
+            return RowLanes.keepBelow(codes, size, mark);
+        }
         int count = 0;
         for (int i = 0; i < size; i++) {
             int code = (int) (found[i] >>> offset) & withMark;

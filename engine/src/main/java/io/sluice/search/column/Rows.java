@@ -33,10 +33,9 @@ abstract sealed class Rows {
         int[] docs = batch.docs();
         int size = batch.size();
         int count = 0;
-        for (int i = 0; i < size; i++) {
-            flagged[count] = docs[i];
-            count += (int) (words[i] >>> bit) & 1;
-        }
+        // Few have it.
+        for (int i = RowLanes.nextWith(words, 0, size, bit); i < size; i = RowLanes.nextWith(words, i + 1, size, bit))
+            flagged[count++] = docs[i];
         return count;
     }
 

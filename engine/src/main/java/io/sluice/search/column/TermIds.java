@@ -19,10 +19,7 @@ public final class TermIds {
     private volatile long[] beginnings = {};
     private volatile long[] hashes = {};
 
-    /** Columns name it by this, so that they do not keep it alive. */
-    final Object identity = new Object();
-
-    /** And kept counts by this, which is cleared when it is dropped. */
+    /** Columns and kept counts name it by this, so that they do not keep it alive. */
     public final Reference<TermIds> weakly = new WeakReference<>(this);
 
     /** No account of the heap has it from now on, so only searches that are under way may hold it. */

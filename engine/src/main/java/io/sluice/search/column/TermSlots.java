@@ -113,6 +113,6 @@ final class TermSlots {
             }
             rows.add(doc, shift, own);
         }
-        return new PackedTerms(rows, shift, bits, slots, spill, highestId, dictionary.identity);
+        return new PackedTerms(rows, shift, bits, slots, spill, highestId, dictionary.weakly);
     }
 }
