@@ -64,7 +64,7 @@ final class ArchitectureTest {
             entry("teststore", "blob security"),
             entry("launch", "security"),
             entry("client", "launch security"),
-            entry("tool", "blob catalog client format history launch roll runtime security shard snapshot"),
+            entry("tool", "blob catalog client format history launch probe roll runtime security shard snapshot"),
             entry("bench", "blob client launch runtime security write"),
             // The checker must not share a mistake with what it checks.
             entry("check", "launch security"));

@@ -20,6 +20,7 @@ import io.sluice.tool.StatusCommand;
 import io.sluice.tool.copy.CopySnapshotCommand;
 import io.sluice.tool.export.ExportCommand;
 import io.sluice.tool.load.LoadCommand;
+import io.sluice.tool.store.CheckStoreCommand;
 import io.sluice.tool.verify.VerifyCommand;
 import java.nio.file.FileSystemException;
 import java.security.Security;
@@ -50,6 +51,7 @@ import picocli.CommandLine.ScopeType;
             HistoryCommand.class,
             RewindCommand.class,
             VerifyCommand.class,
+            CheckStoreCommand.class,
             CopySnapshotCommand.class,
             NodeCommand.class,
             SecureCommand.class,

@@ -42,13 +42,15 @@ public final class StartCheck {
 
     private final Fibers fibers;
     private final Requests requests;
+    private final String consequence;
     private final List<String> keys = new ArrayList<>();
     private boolean failed;
     private @Nullable String flaw;
 
-    private StartCheck(Fibers fibers, Bucket bucket) {
+    private StartCheck(Fibers fibers, Requests requests, String consequence) {
         this.fibers = fibers;
-        this.requests = bucket.requests(Priority.URGENT, () -> !failed).givingUp(RetryLimit.IF_REFUSED);
+        this.requests = requests.onlyWhile(() -> !failed);
+        this.consequence = consequence;
     }
 
     /**
@@ -57,7 +59,10 @@ public final class StartCheck {
      * @param address how this node reaches the store. Nodes with the same share their races.
      */
     public static void run(Fibers fibers, Bucket bucket, String address) {
-        StartCheck check = new StartCheck(fibers, bucket);
+        StartCheck check = new StartCheck(
+                fibers,
+                bucket.requests(Priority.URGENT, () -> true).givingUp(RetryLimit.IF_REFUSED),
+                ". This node will not start; docs/operate/blob-store.md says what a store must do.");
         SharedRaces shared = new SharedRaces(fibers, check.requests, Keys.raceMarker(address));
         try {
             check.sideBySide(List.of(
@@ -69,13 +74,24 @@ public final class StartCheck {
                     check::listings));
             // Only now, since cold code would spread the racers out.
             if (!shared.awaitPass()) {
-                check.atomicity();
+                check.atomicity(RIVALS);
                 check.keys.add(shared.key());
             }
             check.requests.delete(check.keys);
         } catch (BlobException e) {
-            throw unfit("the blob store refuses this node: " + e.getMessage());
+            throw check.unfit("the blob store refuses this node: " + e.getMessage());
         }
+    }
+
+    /** The same tests for an operator: one at a time, and with the longer races. The caller removes what they leave. */
+    public static void runAlone(Fibers fibers, Requests requests) {
+        StartCheck check = new StartCheck(fibers, requests, "");
+        check.conditions();
+        check.checksums();
+        check.uploads();
+        check.refusedUploads();
+        check.listings();
+        check.atomicity(RIVALS_AFTER_A_FAILURE);
     }
 
     /** The first failure stops the others. */
@@ -125,9 +141,9 @@ public final class StartCheck {
                 + " succeeded. Acknowledged writes could be lost");
     }
 
-    private void atomicity() {
+    private void atomicity(int rivals) {
         boolean hasFailed = requests.get(Keys.FAILED_RACE) != null;
-        int wanted = hasFailed ? RIVALS_AFTER_A_FAILURE : RIVALS;
+        int wanted = hasFailed ? RIVALS_AFTER_A_FAILURE : rivals;
         sideBySide(List.of(
                 () -> races(wanted),
                 () -> races(wanted),
@@ -215,8 +231,7 @@ public final class StartCheck {
         return text.getBytes(StandardCharsets.UTF_8);
     }
 
-    private static IllegalStateException unfit(String reason) {
-        return new IllegalStateException(
-                reason + ". This node will not start; docs/operate/blob-store.md says what a store must do.");
+    private IllegalStateException unfit(String reason) {
+        return new IllegalStateException(reason + consequence);
     }
 }
