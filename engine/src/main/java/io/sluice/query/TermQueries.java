@@ -5,12 +5,15 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.field.Bounds;
 import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedTerms;
 import io.sluice.mapping.field.OptionalLimit;
 import io.sluice.query.clause.Queries;
+import io.sluice.query.clause.TermListQuery;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.query.pattern.Fuzziness;
 import io.sluice.query.pattern.Patterns;
 import io.sluice.query.pattern.Regexps;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +21,7 @@ import java.util.function.Function;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** The queries that look for values as they are given, with no analysis. */
@@ -131,7 +135,15 @@ record TermQueries(QueryScope scope) {
                     + "] used in the Terms Query request has exceeded the allowed maximum of [" + limit
                     + "]. This maximum can be set by changing the [index.max_terms_count] index level setting.");
         }
-        return on(name, field -> values.isEmpty() ? MatchNoDocsQuery.INSTANCE : field.termsQuery(values, scope::now));
+        return on(name, field -> values.isEmpty() ? MatchNoDocsQuery.INSTANCE : anyOf(field, values));
+    }
+
+    private Query anyOf(MappedField field, List<String> values) {
+        if (values.size() < TermListQuery.LEAST_TERMS || !(field instanceof MappedTerms text) || !text.indexed())
+            return field.termsQuery(values, scope::now);
+        List<BytesRef> terms = new ArrayList<>(values.size());
+        for (String value : values) terms.add(text.term(value));
+        return new TermListQuery(field.name(), terms);
     }
 
     private Query on(String name, Function<MappedField, Query> builder) {

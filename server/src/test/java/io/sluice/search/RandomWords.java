@@ -27,6 +27,8 @@ final class RandomWords {
               'price': {'type': 'integer'}, 'sold': {'type': 'boolean'}}}""";
 
     private static final List<String> LETTERS = List.of("a", "b", "c", "é", "1");
+    private static final List<String> FEW_FIELDS = List.of("title^3", "body", "tags^2");
+    private static final List<String> MANY_FIELDS = List.of("title^3", "title.starts", "body", "tags^2", "code");
     private static final int SKUS = 4_000;
 
     private final Dice dice;
@@ -108,7 +110,7 @@ final class RandomWords {
     }
 
     private ObjectNode text() {
-        ObjectNode options = object("query", words(1, 4), "fields", List.of("title^3", "body", "tags^2"));
+        ObjectNode options = object("query", words(1, 4), "fields", dice.pick(FEW_FIELDS, MANY_FIELDS));
         options.setAll(dice.pick(
                 object("type", "bool_prefix", "operator", dice.pick("and", "or")),
                 object("analyzer", "alike", "operator", dice.pick("and", "or"), "tie_breaker", 0.3),

@@ -1,7 +1,9 @@
 package io.sluice.index.document;
 
 import java.io.IOException;
+import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.tokenattributes.BytesTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.util.BytesRef;
@@ -27,7 +29,13 @@ public final class ListedTokens extends TokenStream {
         return tokens;
     }
 
-    /** What the {@code standard} analyzer makes of the text, or null if only that can tell. */
+    public static boolean isStandard(Analyzer analyzer) {
+        return analyzer instanceof StandardAnalyzer standard
+                && standard.getStopwordSet().isEmpty()
+                && standard.getMaxTokenLength() == StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH;
+    }
+
+    /** What the {@code standard} analyzer makes of the text, or null if only that can tell. Each term's bytes lie where it does in the text. */
     public static @Nullable ListedTokens ofStandard(String text, int gap, @Nullable TokenStream reuse) {
         if (!AsciiWords.maySplit(text)) return null;
         ListedTokens tokens = reuse instanceof ListedTokens used ? used : new ListedTokens();

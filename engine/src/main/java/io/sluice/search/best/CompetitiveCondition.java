@@ -26,8 +26,16 @@ final class CompetitiveCondition {
 
     private final List<ListedWord> words;
 
+    /** Whether its conditions may have documents that do not match, as those for an optional part may. */
+    private final boolean loose;
+
     CompetitiveCondition(List<ListedWord> words) {
+        this(words, false);
+    }
+
+    private CompetitiveCondition(List<ListedWord> words, boolean loose) {
         this.words = words;
+        this.loose = loose;
     }
 
     /** Null unless conditions can say what the formula matches. */
@@ -68,7 +76,7 @@ final class CompetitiveCondition {
             sum += most;
             highest = Math.max(highest, most);
         }
-        return isAChoice(node) ? highest : sum;
+        return node instanceof Best best ? highest + (sum - highest) * best.shareOfOthers() : sum;
     }
 
     /** Whether it scores exactly as one of its parts does. */
@@ -97,20 +105,38 @@ final class CompetitiveCondition {
     private Condition reaching(Node node, double least) throws IOException {
         if (least > 0 && isHopeless(most(node), least)) return NOBODY;
         return switch (node) {
+            case One one when loose -> words.get(one.word()).around((float) least);
             case One one -> words.get(one.word()).reaching((float) least);
-            case Best best -> isAChoice(best) ? anyReaching(best.parts(), least) : someReaching(best.parts(), least);
+            case Best best when isAChoice(best) -> anyReaching(best.parts(), least);
+            case Best best when best.parts().size() > MOST_PARTS_IN_SETS -> bestReaching(best, least);
+            case Best best -> someReaching(best.parts(), least);
             case Sum sum when needsSome(sum) -> enoughReaching(sum, least);
             case Sum sum -> sum.least() == 1 ? someReaching(sum.parts(), least) : allReaching(sum.parts(), least);
-            case Bonus bonus -> {
-                Condition alone = reaching(bonus.required(), least);
-                yield least > 0 ? any(List.of(alone, allReaching(bonus.parts(), least))) : alone;
-            }
+            case Bonus bonus -> least > 0 ? withOrWithout(bonus, least) : reaching(bonus.required(), least);
         };
+    }
+
+    private Condition withOrWithout(Bonus bonus, double least) throws IOException {
+        double sum = most(bonus) * ScorePasses.SLACK;
+        Condition helped = reaching(bonus.required(), restOf(least, sum - most(bonus.required())));
+        Condition help = new CompetitiveCondition(words, true)
+                .reaching(bonus.optional(), restOf(least, sum - most(bonus.optional())));
+        return any(List.of(reaching(bonus.required(), least), all(List.of(helped, help))));
     }
 
     private Condition anyReaching(List<Node> parts, double least) throws IOException {
         List<Condition> each = new ArrayList<>(parts.size());
         for (Node part : parts) each.add(reaching(part, least));
+        return any(each);
+    }
+
+    /** Whichever part scores most, the others add only their share. */
+    private Condition bestReaching(Best best, double least) throws IOException {
+        double sum = 0;
+        for (Node part : best.parts()) sum += most(part) * ScorePasses.SLACK;
+        List<Condition> each = new ArrayList<>();
+        for (Node part : best.parts())
+            each.add(reaching(part, restOf(least, (sum - most(part)) * best.shareOfOthers())));
         return any(each);
     }
 

@@ -101,6 +101,11 @@ record Formula(List<Word> words, Node root) {
         return false;
     }
 
+    /** Whether it is one word, or a sum of words. */
+    boolean isFlat() {
+        return !(root instanceof Best) && root.parts().stream().allMatch(One.class::isInstance);
+    }
+
     boolean hasOnlyTerms() {
         for (Word word : words) {
             if (!(word.query instanceof TermQuery)) return false;
@@ -151,6 +156,14 @@ record Formula(List<Word> words, Node root) {
         private float[] result = {};
         private @Nullable Sheet inner;
 
+        /** If not null, this very array stands for a word or a part that no document has, and is passed over. */
+        float @Nullable [] nothing;
+
+        @SuppressWarnings("ReferenceEquality")
+        boolean isNothing(float[] scores) {
+            return scores == nothing;
+        }
+
         /** Returns the sheet for the parts. */
         private Sheet clear(int size) {
             if (result.length < size) {
@@ -161,6 +174,7 @@ record Formula(List<Word> words, Node root) {
             }
             Arrays.fill(sums, 0, size, 0);
             if (inner == null) inner = new Sheet();
+            inner.nothing = nothing;
             return inner;
         }
     }
@@ -200,8 +214,11 @@ record Formula(List<Word> words, Node root) {
             double[] sums = sheet.sums;
             int[] matching = sheet.counts;
             Arrays.fill(matching, 0, size, 0);
+            int present = 0;
             for (Node part : parts) {
                 float[] scores = part.score(words, size, inner);
+                if (sheet.isNothing(scores)) continue;
+                present++;
                 // Each loop by itself, and with no branch, is one that the compiler turns into vector instructions.
                 for (int i = 0; i < size; i++) sums[i] += Math.max(0, scores[i]);
                 for (int i = 0; i < size; i++) {
@@ -209,6 +226,7 @@ record Formula(List<Word> words, Node root) {
                     matching[i] += (differing | -differing) >>> 31;
                 }
             }
+            if (present < least && sheet.nothing != null) return sheet.nothing;
             float[] result = sheet.result;
             for (int i = 0; i < size; i++) result[i] = matching[i] < least ? ABSENT : (float) sums[i];
             return result;
@@ -224,6 +242,7 @@ record Formula(List<Word> words, Node root) {
             double[] others = sheet.sums;
             for (Node part : parts) {
                 float[] scores = part.score(words, size, inner);
+                if (sheet.isNothing(scores)) continue;
                 for (int i = 0; i < size; i++) others[i] += Math.max(0, Math.min(best[i], scores[i]));
                 for (int i = 0; i < size; i++) best[i] = Math.max(best[i], scores[i]);
             }

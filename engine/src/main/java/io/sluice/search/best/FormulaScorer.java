@@ -96,18 +96,19 @@ final class FormulaScorer implements ListScorer {
             if (absent.length < size) {
                 absent = new float[Math.max(size, 4 * absent.length)];
                 Arrays.fill(absent, Formula.ABSENT);
+                sheet.nothing = absent;
             }
             Arrays.fill(each, absent);
             for (int i = wordsInUse.nextSetBit(0); i >= 0; i = wordsInUse.nextSetBit(i + 1)) {
                 ShardWord.Cursor cursor = first[i] != null ? first[i] : open(i);
-                if (cursor == null) continue;
+                if (cursor == null || (size > 0 && words.get(i).surelyLacks(segment, docs, size))) continue;
                 if (scores[i].length < size) scores[i] = new float[absent.length];
                 each[i] = scores[i];
                 cursor.score(docs, size, each[i]);
             }
             float[] result = root.score(each, size, sheet);
             for (int i = costly.nextSetBit(0); i >= 0; i = costly.nextSetBit(i + 1)) {
-                if (wordsInUse.get(i) && settle(i, docs, size, result)) result = root.score(each, size, sheet);
+                if (!sheet.isNothing(each[i]) && settle(i, docs, size, result)) result = root.score(each, size, sheet);
             }
             return result;
         }

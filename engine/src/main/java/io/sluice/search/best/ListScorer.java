@@ -35,7 +35,7 @@ public interface ListScorer {
     /** Each call is about later documents than the last. */
     @FunctionalInterface
     interface Cursor {
-        /** The documents are ascending. The next call may overwrite the result. */
+        /** The documents are ascending. The result must not be changed, and the next call may overwrite it. */
         float[] score(int[] docs, int size) throws IOException;
     }
 
@@ -68,6 +68,13 @@ public interface ListScorer {
     /** Whether a rewritten query scores by nested objects, for which Lucene has no bounds to skip by, and lists of them can be scored. */
     static boolean goesByFamilies(Query query) {
         return ListedFamilies.takes(Formula.of(query, 1));
+    }
+
+    /** Whether a rewritten query has clauses within clauses. Lucene's scorers then skip little, and take long for each match. */
+    static boolean isLayered(Query query) {
+        return query instanceof FunctionScoreQuery rescored
+                ? isLayered(rescored.query())
+                : !Formula.of(query, 1).isFlat();
     }
 
     /** Whether the impacts of its terms tell which matches of a rewritten query may reach a score. */

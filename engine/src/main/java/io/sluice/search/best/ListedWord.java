@@ -42,6 +42,11 @@ sealed interface ListedWord permits TermWord, SynonymWord, PhraseWord, ConstantW
     /** If false, no document of the segment has it. Opening it there needs this to be true. */
     boolean isIn(LeafReaderContext segment) throws IOException;
 
+    /** If true, none of these ascending documents has it. It looks only if that costs far less than scoring them. */
+    default boolean surelyLacks(LeafReaderContext segment, int[] docs, int size) throws IOException {
+        return false;
+    }
+
     ShardWord.Cursor open(LeafReaderContext segment, PostingsBatch postingsBatch) throws IOException;
 
     /** If its scores are costly, this gives for much less what each is at most, or {@link Formula#ABSENT} if it is surely that. */
@@ -53,7 +58,12 @@ sealed interface ListedWord permits TermWord, SynonymWord, PhraseWord, ConstantW
     /** Its documents, of which only those that score so much are of interest. If that is above zero, some document must have it. */
     Condition reaching(float least) throws IOException;
 
-    /** Whether that may be opened again and again. */
+    /** The same, with any other documents that would be costly to tell from those. */
+    default Condition around(float least) throws IOException {
+        return reaching(least);
+    }
+
+    /** Whether those may be opened again and again. */
     default boolean opensCheaply() {
         return true;
     }

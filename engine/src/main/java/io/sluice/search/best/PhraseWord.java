@@ -68,6 +68,13 @@ final class PhraseWord implements ListedWord {
     }
 
     @Override
+    public Condition around(float least) throws IOException {
+        List<Condition> each = new ArrayList<>(terms.size());
+        for (TermWord term : terms) each.add(term.reaching(phrase.getSlop() == 0 ? least : 0));
+        return each.isEmpty() ? new Condition.Any(each) : new Condition.All(each, List.of());
+    }
+
+    @Override
     public ShardWord.Cursor open(LeafReaderContext segment, PostingsBatch postingsBatch) throws IOException {
         Scorer scorer = weight.scorer(segment);
         return scorer != null

@@ -4,6 +4,7 @@ import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.MatchHint;
+import io.sluice.search.term.HeldDocs;
 import io.sluice.search.term.HeldImpacts;
 import io.sluice.search.term.MinCompetitiveImpact;
 import io.sluice.search.term.ShardTerm;
@@ -27,6 +28,7 @@ import org.apache.lucene.search.similarities.Similarity;
 import org.apache.lucene.search.similarities.Similarity.BulkSimScorer;
 import org.apache.lucene.search.similarities.Similarity.SimScorer;
 import org.apache.lucene.util.IOFunction;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** A term, scored from its postings with Lucene's own arithmetic. Its statistics are gathered only if a score is needed. */
@@ -35,12 +37,15 @@ final class TermWord implements ShardWord, ListedWord {
     /** Scoring a scattered document from the file costs about as much as holding this many postings. */
     private static final int POSTINGS_A_SCORE = 32;
 
+    private static final int DOCS_A_SOUGHT_POSTING = 8;
+
     private final ShardTerm term;
 
     private final IOFunction<TermStatistics, SimScorer> weighing;
     private long docFreq = -1;
     private @Nullable SimScorer scoring;
     private @Nullable BulkSimScorer bulk;
+    private @Nullable IntsRefBuilder sought;
     private float most = Formula.ABSENT;
 
     TermWord(TermQuery query, float boost, Similarity similarity, ShardTermStates termStates) {
@@ -101,6 +106,23 @@ final class TermWord implements ShardWord, ListedWord {
     @Override
     public boolean isIn(LeafReaderContext segment) throws IOException {
         return term.docFreq(segment) > 0;
+    }
+
+    /** Most spellings of a fuzzy word are in few documents, which are sought among these. */
+    @Override
+    public boolean surelyLacks(LeafReaderContext segment, int[] docs, int size) throws IOException {
+        long stretch = docs[size - 1] + 1L - docs[0];
+        long postings = term.docFreq(segment) * stretch / segment.reader().maxDoc();
+        HeldDocs held = postings * DOCS_A_SOUGHT_POSTING < size ? term.docs(segment, postings) : null;
+        if (held == null || held.bits() != null) return false;
+        if (sought == null) sought = new IntsRefBuilder();
+        sought.clear();
+        held.list(docs[0], docs[size - 1] + 1, sought);
+        for (int i = 0, from = 0; i < sought.length(); i++) {
+            from = ~Arrays.binarySearch(docs, from, size, sought.intAt(i));
+            if (from < 0) return false;
+        }
+        return true;
     }
 
     @Override

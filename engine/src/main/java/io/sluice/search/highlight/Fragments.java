@@ -35,7 +35,7 @@ final class Fragments {
     private final boolean whole;
     private final boolean html;
     private final Runnable check;
-    private final BreakIterator sentences = BreakIterator.getSentenceInstance(Locale.ROOT);
+    private final Sentences sentences;
     private final BreakIterator words = BreakIterator.getWordInstance(Locale.ROOT);
     private final List<Passage> fragments = new ArrayList<>();
 
@@ -48,6 +48,7 @@ final class Fragments {
     /** With {@code whole}, values are not cut. With {@code html}, the text's own tags are no part of any word. */
     Fragments(String text, Highlight options, boolean whole, boolean html, Runnable check) {
         this.text = text;
+        this.sentences = new Sentences(text);
         this.options = options;
         this.whole = whole;
         this.html = html;
@@ -98,7 +99,7 @@ final class Fragments {
     private void cut(Passage value) {
         int from = value.getStartOffset();
         int to = Math.min(value.getEndOffset(), text.length());
-        sentences.setText(new StringCharacterIterator(text, from, to, from));
+        sentences.within(from, to);
         words.setText(new StringCharacterIterator(text, from, to, from));
         sentenceBounds.set(from);
         Passage fragment = null;

@@ -1,9 +1,12 @@
 package io.sluice.search.highlight;
 
+import io.sluice.index.document.ListedTokens;
+import io.sluice.index.document.TokenList;
 import io.sluice.mapping.analysis.AnalysisMeter;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.apache.lucene.analysis.Analyzer;
@@ -49,7 +52,7 @@ final class TermMarker {
         for (int i = 0; i < terms.size(); i++) {
             char[] text = terms.get(i).utf8ToString().toCharArray();
             numbers.put(text, i);
-            all |= shapeOf(text, text.length);
+            all |= shapeOf(text.length, text.length == 0 ? 0 : text[0]);
         }
         this.shapes = all;
     }
@@ -60,37 +63,72 @@ final class TermMarker {
         return plain ? new TermMarker(field, analyzer, terms) : null;
     }
 
-    private static long shapeOf(char[] text, int length) {
-        return 1L << (length == 0 ? 0 : 7 * length + text[0]);
+    private static long shapeOf(int length, int first) {
+        return 1L << (7 * length + first);
     }
 
     /** One for each value that has a match. Null if Lucene must find them, as it must where offsets are empty or go back. */
     Passage @Nullable [] find(String text, Runnable check) throws IOException {
-        List<Match> matches = new ArrayList<>();
-        int tokens = 0;
+        Search search = new Search(check);
         for (int from = 0, to; from <= text.length() && !text.isEmpty() && !terms.isEmpty(); from = to + 1) {
             to = text.indexOf(Fragments.BETWEEN_VALUES, from);
             if (to < 0) to = text.length();
-            var value = AnalysisMeter.current().timed(new StringReader(text.substring(from, to)));
-            try (TokenStream stream = analyzer.tokenStream(field, value)) {
+            if (!search.in(text.substring(from, to), from)) return null;
+        }
+        return passagesOf(search.matches);
+    }
+
+    private final class Search {
+        private final List<Match> matches = new ArrayList<>();
+        private final Runnable check;
+        private int tokens;
+
+        Search(Runnable check) {
+            this.check = check;
+        }
+
+        /** Returns false to give up. */
+        boolean in(String value, int from) throws IOException {
+            ListedTokens listed = ListedTokens.isStandard(analyzer) ? ListedTokens.ofStandard(value, 0, null) : null;
+            return listed != null ? inAscii(listed.list(), from, from + value.length()) : inAnalyzed(value, from);
+        }
+
+        private boolean inAscii(TokenList words, int from, int to) {
+            check.run();
+            BytesRef word = new BytesRef();
+            for (int i = 0; i < words.size(); i++) {
+                words.term(i, word);
+                if ((shapes & shapeOf(word.length, word.bytes[word.offset])) == 0) continue;
+                int term = Collections.binarySearch(terms, word);
+                if (term >= 0)
+                    matches.add(new Match(from + word.offset, from + word.offset + word.length, term, from, to));
+            }
+            tokens += words.size();
+            return tokens <= MOST_TOKENS;
+        }
+
+        private boolean inAnalyzed(String value, int from) throws IOException {
+            int to = from + value.length();
+            try (TokenStream stream =
+                    analyzer.tokenStream(field, AnalysisMeter.current().timed(new StringReader(value)))) {
                 CharTermAttribute token = stream.addAttribute(CharTermAttribute.class);
                 OffsetAttribute offsets = stream.addAttribute(OffsetAttribute.class);
                 stream.reset();
                 while (stream.incrementToken()) {
-                    if (++tokens > MOST_TOKENS) return null;
+                    if (++tokens > MOST_TOKENS) return false;
                     if (tokens % TOKENS_BETWEEN_CHECKS == 0) check.run();
-                    if ((shapes & shapeOf(token.buffer(), token.length())) == 0) continue;
+                    if ((shapes & shapeOf(token.length(), token.isEmpty() ? 0 : token.charAt(0))) == 0) continue;
                     Integer term = numbers.get(token.buffer(), 0, token.length());
                     if (term == null) continue;
                     var match = new Match(from + offsets.startOffset(), from + offsets.endOffset(), term, from, to);
-                    if (match.start >= match.end || match.end > to) return null;
-                    if (!matches.isEmpty() && match.start < matches.getLast().start) return null;
+                    if (match.start >= match.end || match.end > to) return false;
+                    if (!matches.isEmpty() && match.start < matches.getLast().start) return false;
                     matches.add(match);
                 }
                 stream.end();
             }
+            return true;
         }
-        return passagesOf(matches);
     }
 
     private Passage[] passagesOf(List<Match> matches) {

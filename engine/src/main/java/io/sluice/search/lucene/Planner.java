@@ -184,14 +184,16 @@ final class Planner {
                 || condition.shareOf(largest) <= share;
     }
 
-    /** Lucene skips by scores only if there is no sort. A scan can also skip under a sort that begins with the score. */
+    /** Lucene skips by scores only if there is no sort, and well only in a plain sum of words. A scan can also skip under a sort that begins with the score. */
     private static boolean prunesByScore(HitSearch search) throws IOException {
         Conjunction query = search.query();
         Query scored = query.scored;
-        return search.isSortedByScoreFirst()
+        boolean sorted = search.isSortedByScoreFirst();
+        return (sorted || search.compiled().sort.isEmpty())
                 && scored != null
                 && search.group()
-                        .all(shard -> ListScorer.goesByImpacts(shard.rewrite(scored), shard.conditions())
+                        .all(shard -> (sorted || ListScorer.isLayered(shard.rewrite(scored)))
+                                && ListScorer.goesByImpacts(shard.rewrite(scored), shard.conditions())
                                 && OpeningCost.isLow(shard.conditionOf(query)));
     }
 

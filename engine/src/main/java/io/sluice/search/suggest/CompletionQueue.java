@@ -1,6 +1,6 @@
 package io.sluice.search.suggest;
 
-import io.sluice.search.term.TermList;
+import io.sluice.query.clause.TermList;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.function.LongConsumer;

@@ -1,7 +1,7 @@
 package io.sluice.search.suggest;
 
 import io.sluice.mapping.field.MappedCompletion.Completion;
-import io.sluice.search.term.TermList;
+import io.sluice.query.clause.TermList;
 import io.sluice.search.term.TermStructure;
 import java.io.IOException;
 import java.util.Arrays;

@@ -1,28 +1,27 @@
 package io.sluice.search.term;
 
 import org.apache.lucene.search.FuzzyQuery;
-import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
 
 /** A word that may be misspelled, to compare terms with as Lucene's fuzzy query does. One thread uses it. */
 final class FuzzyWord {
-    private static final int LETTER_BITS = 26;
-    private static final int LETTERS = (1 << LETTER_BITS) - 1;
+    static final int LETTER_BITS = 26;
+    static final int LETTERS = (1 << LETTER_BITS) - 1;
     private static final int LONGEST = (1 << (Integer.SIZE - LETTER_BITS)) - 1;
 
     /** What a term must begin with. */
     final BytesRef prefix;
 
     final int maxEdits;
+    final int outline;
     private final int[] word;
     private final int fixed;
     private final boolean transpositions;
-    private final int outline;
     /** For each ASCII character, the places after the prefix where the word has it. */
     private final long[] places = new long[128];
 
-    private int[] other = {};
+    private UnicodeUtil.UTF8CodePoint wide = new UnicodeUtil.UTF8CodePoint();
 
     /** Its word must be {@link #takes taken}. */
     FuzzyWord(FuzzyQuery query) {
@@ -55,27 +54,24 @@ final class FuzzyWord {
         return (Math.min(length, LONGEST) << LETTER_BITS) | letters;
     }
 
-    boolean mayBeNear(int otherOutline) {
-        int longer = (otherOutline >>> LETTER_BITS) - (outline >>> LETTER_BITS);
-        int added = Integer.bitCount(otherOutline & ~outline & LETTERS);
-        int lost = Integer.bitCount(outline & ~otherOutline & LETTERS);
-        // A deletion adds no letter, and an insertion loses none.
-        return Math.max(added + Math.max(0, -longer), lost + Math.max(0, longer)) <= maxEdits;
-    }
-
     /**
      * The term has the prefix. It is Myers's method with Hyyrö's transpositions: a column of the table of distances is two longs, with
      * a bit where a cell is one more, or one less, than that above it.
      */
     int editsTo(BytesRef term) {
-        other = ArrayUtil.growNoCopy(other, term.length);
-        int length = UnicodeUtil.UTF8toUTF32(term, other);
+        int length = 0;
         long rises = -1;
         long falls = 0;
         long level = 0;
         long equalBefore = 0;
-        for (int i = fixed; i < length; i++) {
-            long equal = placesOf(other[i]);
+        for (int at = term.offset + prefix.length, end = term.offset + term.length; at < end; length++) {
+            int letter = term.bytes[at++];
+            if (letter < 0) {
+                wide = UnicodeUtil.codePointAt(term.bytes, at - 1, wide);
+                letter = wide.codePoint;
+                at += wide.numBytes - 1;
+            }
+            long equal = placesOf(letter);
             long swapped = transpositions ? ((~level & equal) << 1) & equalBefore : 0;
             level = (((equal & rises) + rises) ^ rises) | equal | falls | swapped;
             long grew = ((falls | ~(level | rises)) << 1) | 1;
@@ -85,7 +81,7 @@ final class FuzzyWord {
             equalBefore = equal;
         }
         long cells = word.length == fixed ? 0 : -1L >>> (Long.SIZE - (word.length - fixed));
-        return length - fixed + Long.bitCount(rises & cells) - Long.bitCount(falls & cells);
+        return length + Long.bitCount(rises & cells) - Long.bitCount(falls & cells);
     }
 
     private long placesOf(int letter) {

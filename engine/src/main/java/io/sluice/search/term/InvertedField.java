@@ -1,5 +1,7 @@
 package io.sluice.search.term;
 
+import io.sluice.query.clause.TermList;
+import io.sluice.query.clause.TermListQuery;
 import java.io.IOException;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Terms;
@@ -7,6 +9,7 @@ import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.Accountable;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.DocIdSetBuilder;
 import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class InvertedField implements Accountable {
     static final int POSTINGS_A_TERM_READ = 8;
 
-    private static final int GUESSED_BYTES_A_TERM = 24;
+    private static final int GUESSED_BYTES_A_TERM = 32;
+    private static final int AT_ONCE = 256;
 
     /** A longer text has far more postings than its prefixes will ever read, unless the segment is tiny. */
     private static final int MOST_POSTINGS_A_DOC = 24;
@@ -43,7 +47,7 @@ final class InvertedField implements Accountable {
             TermFilter filter = new TermFilter(terms.size());
             int[] starts = new int[(int) terms.size() + 1];
             int[] docs = new int[(int) terms.getSumDocFreq()];
-            long textBytes = maxBytes - (long) Integer.BYTES * (starts.length + docs.length);
+            long textBytes = maxBytes - (long) Integer.BYTES * (3L * starts.length + docs.length);
             TermsEnum dictionary = terms.iterator();
             PostingsEnum postings = null;
             for (int place = 0, end = 0; dictionary.next() != null; starts[++place] = end) {
@@ -57,8 +61,11 @@ final class InvertedField implements Accountable {
         }
     };
 
-    final TermList terms;
-    final TermFilter filter;
+    private final TermList terms;
+    private final TermFilter filter;
+
+    /** A hash table of the terms' places, each plus one. */
+    private final int[] table;
 
     /** Of each term's documents, and then the end of the last. */
     private final int[] starts;
@@ -70,19 +77,68 @@ final class InvertedField implements Accountable {
         this.filter = filter;
         this.starts = starts;
         this.docs = docs;
+        this.table = new int[2 * terms.size() + 1];
+        for (int place = 0; place < terms.size(); place++) {
+            int slot = slotOf(TermFilter.hash(terms.term(place)));
+            while (table[slot] != 0) slot = after(slot);
+            table[slot] = place + 1;
+        }
+    }
+
+    private int slotOf(long hash) {
+        return (int) (((hash >>> Integer.SIZE) * table.length) >>> Integer.SIZE);
+    }
+
+    private int after(int slot) {
+        return slot + 1 == table.length ? 0 : slot + 1;
+    }
+
+    /** Adds the documents of the list's terms. Each step is a loop of its own, so that its waits for memory overlap. */
+    void addDocsOf(TermListQuery list, DocIdSetBuilder found) {
+        int[] likely = new int[AT_ONCE];
+        int[] guesses = new int[AT_ONCE];
+        BytesRef own = new BytesRef();
+        BytesRef wanted = new BytesRef();
+        for (int next = 0, size = list.terms().size(); next < size; ) {
+            int count = 0;
+            for (; next < size && count < AT_ONCE; next++) {
+                likely[count] = next;
+                count += filter.mayHave(TermFilter.spread(list.hashOf(next))) ? 1 : 0;
+            }
+            for (int i = 0; i < count; i++) guesses[i] = table[slotOf(TermFilter.spread(list.hashOf(likely[i])))] - 1;
+            for (int i = 0; i < count; i++) {
+                list.terms().term(likely[i], wanted);
+                if (guesses[i] >= 0 && !terms.term(guesses[i], own).bytesEquals(wanted)) guesses[i] = find(wanted, own);
+            }
+            for (int i = 0; i < count; i++) {
+                if (guesses[i] < 0) continue;
+                IntsRef postings = docsOf(guesses[i], guesses[i] + 1);
+                found.grow(postings.length).add(postings);
+            }
+        }
+    }
+
+    /** Its place, or -1. */
+    private int find(BytesRef term, BytesRef spare) {
+        int slot = slotOf(TermFilter.hash(term));
+        while (table[slot] != 0 && !terms.term(table[slot] - 1, spare).bytesEquals(term)) slot = after(slot);
+        return table[slot] - 1;
     }
 
     /** Those of each term from one place up to another, in turn. They must not be changed. */
-    IntsRef docsOf(int from, int to) {
+    private IntsRef docsOf(int from, int to) {
         return new IntsRef(docs, starts[from], starts[to] - starts[from]);
     }
 
+    /** They must not be changed. */
     IntsRef docsOf(BytesRef prefix) {
         return docsOf(terms.startOf(prefix), terms.endOf(prefix));
     }
 
     @Override
     public long ramBytesUsed() {
-        return terms.ramBytesUsed() + filter.ramBytesUsed() + (long) Integer.BYTES * (starts.length + docs.length);
+        return terms.ramBytesUsed()
+                + filter.ramBytesUsed()
+                + (long) Integer.BYTES * (table.length + starts.length + docs.length);
     }
 }

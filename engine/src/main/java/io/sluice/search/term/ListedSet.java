@@ -1,5 +1,7 @@
 package io.sluice.search.term;
 
+import io.sluice.query.clause.TermList;
+import io.sluice.query.clause.TermListQuery;
 import io.sluice.search.column.Thresholds;
 import java.io.IOException;
 import java.util.function.LongConsumer;
@@ -7,51 +9,29 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.search.TermInSetQuery;
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefIterator;
 import org.apache.lucene.util.DocIdSetBuilder;
-import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 
 /** The terms of a long list, such as the ids that one customer may see. */
 final class ListedSet extends TermSet {
     /** Finding a document's keyword by its ordinal costs as much as finding so many terms in memory, or in the file. */
-    private static final int HELD_TERMS_A_CHECK = 16;
+    private static final int HELD_TERMS_A_CHECK = 32;
 
     private static final int TERMS_A_CHECK = 2;
 
     /** Most of a list is in no one segment, and the terms that are share their blocks. */
     private static final int TERMS_READ_A_SEEK = 8;
 
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Listed(TermList terms, long[] hashes) {}
-
-    private final TermInSetQuery query;
+    private final TermListQuery query;
     private final boolean comesAgain;
-    private @Nullable Listed listed;
+    private final TermList wanted;
 
-    ListedSet(TermInSetQuery query, ShardField field, ShardTermStates shard, LongConsumer listener) {
+    ListedSet(TermListQuery query, ShardField field, ShardTermStates shard, LongConsumer listener) {
         super(query, field, shard, listener);
         this.query = query;
+        this.wanted = query.terms();
         UnionCache cache = cache();
         this.comesAgain = cache != null && cache.comesAgain(query, shard.identity());
-    }
-
-    private Listed listed() throws IOException {
-        Listed known = listed;
-        if (known != null) return known;
-        TermList.Builder terms = new TermList.Builder();
-        long[] hashes = new long[(int) query.getTermsCount()];
-        BytesRefIterator each = query.getBytesRefIterator();
-        int count = 0;
-        for (BytesRef term = each.next(); term != null; term = each.next()) {
-            terms.add(term);
-            hashes[count++] = TermFilter.hash(term);
-        }
-        claim(terms.bytes() + (long) Long.BYTES * count);
-        listed = known = new Listed(terms.build(), hashes);
-        return known;
     }
 
     @Override
@@ -67,43 +47,33 @@ final class ListedSet extends TermSet {
     }
 
     private UnitedDocs find(LeafReaderContext segment) throws IOException {
-        Listed wanted = listed();
         InvertedField held = shard.held(InvertedField.STRUCTURE, field, segment, 0);
-        if (held != null) return inMemory(wanted, held, segment);
+        if (held != null) return inMemory(held, segment);
         long seeks = Math.min(
-                wanted.terms.size(),
-                Terms.getTerms(segment.reader(), field.name).size());
+                wanted.size(), Terms.getTerms(segment.reader(), field.name).size());
         Union union = new Union(segment);
-        inFile(wanted, shard.held(TermFilter.STRUCTURE, field, segment, TERMS_READ_A_SEEK * seeks), segment, union);
+        inFile(shard.held(TermFilter.STRUCTURE, field, segment, TERMS_READ_A_SEEK * seeks), segment, union);
         var _ = shard.held(InvertedField.STRUCTURE, field, segment, TERMS_READ_A_SEEK * seeks + union.work);
         return claimed(union.docs);
     }
 
-    private UnitedDocs inMemory(Listed wanted, InvertedField held, LeafReaderContext segment) throws IOException {
+    private UnitedDocs inMemory(InvertedField held, LeafReaderContext segment) throws IOException {
         DocIdSetBuilder docs = new DocIdSetBuilder(segment.reader().maxDoc());
-        for (int i = 0, from = 0; i < wanted.hashes.length && from < held.terms.size(); i++) {
-            if (!held.filter.mayHave(wanted.hashes[i])) continue;
-            int place = held.terms.find(wanted.terms.term(i), from);
-            from = place < 0 ? ~place : place + 1;
-            if (place < 0) continue;
-            IntsRef postings = held.docsOf(place, from);
-            docs.grow(postings.length).add(postings);
-        }
+        held.addDocsOf(query, docs);
         return claimed(docs);
     }
 
     /** Each side skips to the other's next term, so the work follows the shorter. */
-    private void inFile(Listed wanted, @Nullable TermFilter filter, LeafReaderContext segment, Union union)
-            throws IOException {
+    private void inFile(@Nullable TermFilter filter, LeafReaderContext segment, Union union) throws IOException {
         TermsEnum dictionary = field.borrow(segment);
-        for (int i = 0; i < wanted.hashes.length; ) {
-            if (filter != null && !filter.mayHave(wanted.hashes[i])) {
+        for (int i = 0; i < wanted.size(); ) {
+            if (filter != null && !filter.mayHave(TermFilter.spread(query.hashOf(i)))) {
                 i++;
                 continue;
             }
             claim(0);
-            if (dictionary.seekCeil(wanted.terms.term(i)) == TermsEnum.SeekStatus.END) break;
-            int place = wanted.terms.find(dictionary.term(), i);
+            if (dictionary.seekCeil(wanted.term(i)) == TermsEnum.SeekStatus.END) break;
+            int place = wanted.find(dictionary.term(), i);
             if (place >= 0) union.add(dictionary);
             i = place < 0 ? ~place : place + 1;
         }
@@ -129,7 +99,7 @@ final class ListedSet extends TermSet {
 
             @Override
             boolean has(long ordinal) throws IOException {
-                if (ordinal != last) hasLast = listed().terms.find(values.lookupOrd(ordinal), 0) >= 0;
+                if (ordinal != last) hasLast = wanted.find(values.lookupOrd(ordinal), 0) >= 0;
                 last = ordinal;
                 return hasLast;
             }

@@ -1,6 +1,7 @@
 package io.sluice.search.term;
 
 import io.sluice.query.clause.KnownTerms;
+import io.sluice.query.clause.TermListQuery;
 import io.sluice.search.plan.ShardPlan;
 import io.sluice.search.plan.Technique.Cache;
 import io.sluice.search.plan.Techniques;
@@ -17,7 +18,6 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PrefixQuery;
-import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.util.Accountable;
 import org.apache.lucene.util.BytesRef;
@@ -145,7 +145,7 @@ public final class ShardTermStates {
         if (set != null || sets.size() == MOST_SETS || bytes > MOST_BYTES_OF_SETS) return set;
         set = switch (query) {
             case PrefixQuery prefix -> new PrefixSet(prefix, fields.get(query.getField()), this, listener);
-            case TermInSetQuery list -> new ListedSet(list, fields.get(query.getField()), this, listener);
+            case TermListQuery list -> new ListedSet(list, fields.get(query.getField()), this, listener);
             default -> null;
         };
         if (set != null) sets.put(query, set);

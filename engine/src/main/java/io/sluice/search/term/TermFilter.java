@@ -43,7 +43,12 @@ final class TermFilter implements Accountable {
     }
 
     static long hash(BytesRef term) {
-        return term.hashCode() * 0x9E3779B97F4A7C15L;
+        return spread(term.hashCode());
+    }
+
+    /** The same from the term's hash code. */
+    static long spread(int hashCode) {
+        return hashCode * 0x9E3779B97F4A7C15L;
     }
 
     private int wordOf(long hash) {

@@ -3,10 +3,10 @@ package io.sluice.search.term;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
+import io.sluice.query.clause.TermListQuery;
 import org.apache.lucene.index.IndexReader.CacheKey;
 import org.apache.lucene.index.IndexReader.ClosedListener;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.search.TermInSetQuery;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,12 +32,12 @@ final class UnionCache implements ClosedListener {
     }
 
     private static long bytesOf(Key key, UnitedDocs docs) {
-        long name = key.set instanceof Term prefix ? prefix.bytes().length : ((TermInSetQuery) key.set).ramBytesUsed();
+        long name = key.set instanceof Term prefix ? prefix.bytes().length : ((TermListQuery) key.set).ramBytesUsed();
         return BYTES_AN_ENTRY + name + docs.bytes();
     }
 
     /** Notes that a shard is searched for a list, and guesses whether it was lately. */
-    boolean comesAgain(TermInSetQuery list, int shard) {
+    boolean comesAgain(TermListQuery list, int shard) {
         int hash = 31 * list.hashCode() + shard;
         int place = Math.floorMod(hash, REMEMBERED_LISTS);
         boolean again = recentLists[place] == hash;

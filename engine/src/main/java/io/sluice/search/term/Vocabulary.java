@@ -1,5 +1,6 @@
 package io.sluice.search.term;
 
+import io.sluice.query.clause.TermList;
 import java.io.IOException;
 import java.util.function.ObjIntConsumer;
 import org.apache.lucene.index.Terms;
@@ -63,8 +64,8 @@ final class Vocabulary implements Accountable {
     private Vocabulary(TermList terms, TermFilter filter) {
         this.terms = terms;
         this.filter = filter;
-        this.outlines = new int[terms.size()];
-        for (int i = 0; i < outlines.length; i++) outlines[i] = FuzzyWord.outline(terms.term(i));
+        this.outlines = new int[terms.size() + OutlineLanes.PADDING];
+        for (int i = 0; i < terms.size(); i++) outlines[i] = FuzzyWord.outline(terms.term(i));
     }
 
     static int digitsOf(BytesRef term) {
@@ -100,17 +101,21 @@ final class Vocabulary implements Accountable {
     }
 
     int size() {
-        return outlines.length;
+        return terms.size();
     }
 
     /** Tells of each term that is near enough to the word. The bytes are not to be changed, and last. */
     void findNeighbours(FuzzyWord word, ObjIntConsumer<BytesRef> termAndEdits) {
         int end = terms.endOf(word.prefix);
-        for (int i = terms.startOf(word.prefix); i < end; i++) {
-            if (!word.mayBeNear(outlines[i])) continue;
-            BytesRef term = terms.term(i);
-            int edits = word.editsTo(term);
-            if (edits <= word.maxEdits) termAndEdits.accept(term, edits);
+        BytesRef term = new BytesRef();
+        for (int from = terms.startOf(word.prefix); from < end; from += Long.SIZE) {
+            long near = OutlineLanes.near(outlines, from, word.outline, word.maxEdits);
+            if (end - from < Long.SIZE) near &= (1L << (end - from)) - 1;
+            for (; near != 0; near &= near - 1) {
+                int place = from + Long.numberOfTrailingZeros(near);
+                int edits = word.editsTo(terms.term(place, term));
+                if (edits <= word.maxEdits) termAndEdits.accept(terms.term(place), edits);
+            }
         }
     }
 }
