@@ -175,9 +175,22 @@ class Shops:
         url = self.cluster.url()
         writes = self.resumption(usage.began, lambda shop: self.write(shop, url))
         figures = {"writes": writes} | usage.figures()
+        figures["all_primaries"] = self.all_primaries(usage, url)
         self.cluster.start(writer)
         self.cluster.green(PATIENCE_SECONDS)
         return figures
+
+    def all_primaries(self, usage, url):
+        """Those that nobody writes to start last. Meanwhile it counts the searches that fail."""
+        searches = collections.Counter()
+        while time.monotonic() - usage.began < PATIENCE_SECONDS:
+            status, health = call("GET", f"{url}/_cluster/health")
+            if status == 200 and health["active_primary_shards"] == self.count:
+                break
+            for shop in self.random.choices(range(self.count), k=10):
+                searches[call("GET", f"{url}/shop-{shop}/_count")[0] == 200] += 1
+                time.sleep(0.05)
+        return usage.figures() | {"searches": searches[True], "failed": searches[False]}
 
     def restart(self):
         for node in self.cluster.nodes():

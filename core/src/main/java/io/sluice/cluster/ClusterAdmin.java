@@ -8,7 +8,12 @@ import java.util.concurrent.CompletableFuture;
 /** What an operator can ask of the cluster, through any node. No call blocks. */
 public interface ClusterAdmin {
     /** Asks every live node for its status now. It needs no controller. */
-    CompletableFuture<ClusterStatus> status();
+    default CompletableFuture<ClusterStatus> status() {
+        return status(List.of());
+    }
+
+    /** The same, where a node may leave out the shards of other indices than those with these uuids, unless there are none. */
+    CompletableFuture<ClusterStatus> status(List<String> indices);
 
     /**
      * Starts to move copies from one node to another, and completes once no change of controller can lose that. A primary may

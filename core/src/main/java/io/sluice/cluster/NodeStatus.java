@@ -6,6 +6,7 @@ import io.sluice.load.NodeLoad;
 import io.sluice.schema.PlusOne;
 import io.sluice.shard.Freshness;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,41 @@ public record NodeStatus(
         List<PrimaryStatus> primaries,
         NodeLoad load,
         List<Problem> problems) {
+    public NodeStatus with(List<CopyStatus> otherCopies, List<PrimaryStatus> otherPrimaries) {
+        return new NodeStatus(
+                storeFailingMillis,
+                freeDiskBytes,
+                totalDiskBytes,
+                requestsPerSecond,
+                requestShare,
+                storedShards,
+                otherCopies,
+                otherPrimaries,
+                load,
+                problems);
+    }
+
+    /** The same, as far as it is about those indices. */
+    public NodeStatus narrowedTo(Set<String> uuids) {
+        return new NodeStatus(
+                storeFailingMillis,
+                freeDiskBytes,
+                totalDiskBytes,
+                requestsPerSecond,
+                requestShare,
+                storedShards.stream()
+                        .filter(shard -> uuids.contains(shard.indexUuid()))
+                        .toList(),
+                copies.stream()
+                        .filter(copy -> uuids.contains(copy.shard().indexUuid()))
+                        .toList(),
+                primaries.stream()
+                        .filter(primary -> uuids.contains(primary.shard().indexUuid()))
+                        .toList(),
+                load,
+                problems);
+    }
+
     /** If so, its primaries can neither publish nor hand over. */
     public boolean diskHangs() {
         return problems.stream().anyMatch(problem -> problem.slow() && problem.stopsWrites());

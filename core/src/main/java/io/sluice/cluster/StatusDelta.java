@@ -152,6 +152,7 @@ public record StatusDelta(
 
     private record ListDelta<T>(List<T> changed, List<ShardId> gone) {
         static <T> ListDelta<T> between(List<T> base, List<T> values, Function<T, ShardId> shardOf) {
+            if (base.equals(values)) return new ListDelta<>(List.of(), List.of());
             Map<ShardId, T> gone = byShard(base, shardOf);
             List<T> changed = new ArrayList<>();
             for (T value : values) {

@@ -1,5 +1,6 @@
 package io.sluice.membership;
 
+import io.sluice.cluster.BlurredStatus;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutDelta;
 import io.sluice.cluster.LayoutVersion;
@@ -23,6 +24,7 @@ final class FollowerState {
 
     private final MemberContext node;
     private final Leases leases;
+    private final BlurredStatus statusBlur = new BlurredStatus();
     private final ControllerCalls controllerCalls;
     private final List<Consumer<Layout>> listeners = new CopyOnWriteArrayList<>();
     private final AtomicBoolean nudged = new AtomicBoolean();
@@ -162,10 +164,8 @@ final class FollowerState {
         }
         nudged.set(false);
         answeredAt = Moment.now(node.fibers());
-        lastResponse = respond(
-                from,
-                heartbeat.epoch(),
-                StatusDelta.forController(node.memberHost().status()));
+        lastResponse =
+                respond(from, heartbeat.epoch(), statusBlur.of(node.memberHost().status()));
         return lastResponse.toBytes(base);
     }
 

@@ -41,6 +41,7 @@ final class PrimaryRole implements Takeover.Order {
     private final ShardId shard;
     private final Follower follower;
     private final Takeover takeover;
+    private final TakeoverTurns turns;
     private final Supplier<Writer> writers;
     private final DamagedShards damaged;
     private final boolean first;
@@ -60,6 +61,7 @@ final class PrimaryRole implements Takeover.Order {
             ShardId shard,
             Follower follower,
             Takeover takeover,
+            TakeoverTurns turns,
             Supplier<Writer> writers,
             DamagedShards damaged,
             boolean first) {
@@ -69,6 +71,7 @@ final class PrimaryRole implements Takeover.Order {
         this.shard = shard;
         this.follower = follower;
         this.takeover = takeover;
+        this.turns = turns;
         this.writers = writers;
         this.layouts = new Changes(node.fibers());
     }
@@ -83,12 +86,13 @@ final class PrimaryRole implements Takeover.Order {
             }
             enter(NodeStatus.PrimaryState.TAKING_OVER);
             try {
-                takeAndHold();
+                takeInTurn();
             } catch (CancellationException e) {
                 LOG.info("stopped taking {}: {}", shard, e.getMessage());
                 if (order() != null && !orderIsVoid()) node.fibers().sleep(RETRY_MILLIS);
             } catch (RuntimeException e) {
                 LOG.error("cannot hold {}", shard, e);
+                takeover.forgetDeposed();
                 damaged.onFailure(shard, knownTerm(), e);
                 enter(NodeStatus.PrimaryState.FAILED);
                 layouts.await(() -> order() == null, FAILED_MILLIS);
@@ -111,6 +115,7 @@ final class PrimaryRole implements Takeover.Order {
     void onLayout() {
         // A deletion must not wait for a controller to drop the shard, or it would seal this node's writer.
         if (primaryTerm != null && (order() == null || node.host().isDeleted(shard))) primaryTerm.release();
+        if (primaryTerm == null && order() == null) turns.end(shard);
         layouts.announce();
     }
 
@@ -156,6 +161,16 @@ final class PrimaryRole implements Takeover.Order {
         return true;
     }
 
+    /** A hand-over stops the shard's writes, and the controller paces those. */
+    private void takeInTurn() {
+        try {
+            if (!awaitsRelease()) turns.await(shard);
+            if (order() != null) takeAndHold();
+        } finally {
+            turns.end(shard);
+        }
+    }
+
     private void takeAndHold() {
         CompletableFuture<Writer> starting = node.fibers().supply(writers);
         Takeover.Won won = takeover.claim(
@@ -195,6 +210,7 @@ final class PrimaryRole implements Takeover.Order {
             return Objects.requireNonNull(claimant)
                     .hold(new WonTerm(shard, owner.term(), owner.base(), base, copy.storage(), log), opened -> {
                         primaryTerm = opened;
+                        opened.whenActive(() -> turns.end(shard));
                         onLayout();
                     });
         } finally {

@@ -35,6 +35,7 @@ public final class Replication {
     private final Follower follower;
     private final Witnesses witnesses;
     private final Takeover takeover;
+    private final TakeoverTurns turns;
     private final DamagedShards damaged;
     private final SortedMap<ShardId, PrimaryRole> roles = new TreeMap<>();
 
@@ -43,13 +44,17 @@ public final class Replication {
 
     private @Nullable CompletableFuture<Writer> writer;
     private WriterFigures earlierWriters = WriterFigures.NONE;
+    private long followsAt;
+    private boolean followsSoon;
 
     public Replication(NodeContext node) {
         this.node = node;
         this.damaged = new DamagedShards(node);
         this.follower = new Follower(node, this::onSealed, this::onDamagedHead);
         this.witnesses = new Witnesses(node);
-        this.takeover = new Takeover(node.fibers(), node.bucket(), node.logBytes(), witnesses::ask);
+        this.takeover = new Takeover(node.fibers(), node.bucket(), node.logBytes(), node.passes(), witnesses::ask);
+        this.turns = new TakeoverTurns(node);
+        takeover.onLogged(turns::hasten);
     }
 
     public void start() {
@@ -86,7 +91,7 @@ public final class Replication {
                     return running == null ? null : running.primaryTerm(shard);
                 })
                 .register();
-        node.cluster().onChange(_ -> node.fibers().start(this::followLayout));
+        node.cluster().onChange(_ -> node.fibers().start(this::onLayout));
         followLayout();
     }
 
@@ -139,9 +144,27 @@ public final class Replication {
         follower.reopen(shard);
     }
 
+    /** A request waits for the shard's takeover, which then goes before the others. */
+    public void hastenTakeover(ShardId shard) {
+        // The request may have come before this node has followed the layout.
+        if (followsSoon && !roles.containsKey(shard)) node.fibers().sleep(Math.max(0, followsAt - node.now()) + 1);
+        turns.hasten(shard);
+    }
+
     /** The catalog has changed, and may have lost an index. */
     public void onCatalog() {
-        roles.values().forEach(PrimaryRole::onLayout);
+        roles.forEach((shard, role) -> {
+            if (node.host().isDeleted(shard)) role.onLayout();
+        });
+    }
+
+    private void onLayout() {
+        if (followsSoon) return;
+        followsSoon = true;
+        if (followsAt > node.now()) node.fibers().sleep(followsAt - node.now());
+        followsSoon = false;
+        followsAt = node.now() + node.passes().urgentGapMillis(follower.size()) / 2;
+        followLayout();
     }
 
     private void followLayout() {
@@ -167,8 +190,9 @@ public final class Replication {
 
     private void startRole(ShardId shard) {
         boolean first = !everLed.contains(shard) && !node.host().existedAtStart(shard);
-        PrimaryRole role = new PrimaryRole(node, shard, follower, takeover, this::writer, damaged, first);
+        PrimaryRole role = new PrimaryRole(node, shard, follower, takeover, turns, this::writer, damaged, first);
         roles.put(shard, role);
+        turns.expect(shard);
         node.fibers().start(() -> {
             role.run();
             onRoleEnded(shard);
@@ -178,6 +202,7 @@ public final class Replication {
     /** A thousand roles may end together, so none goes through the whole layout. */
     private void onRoleEnded(ShardId shard) {
         roles.remove(shard);
+        turns.end(shard);
         Layout.Assignment assignment = node.assignment(shard);
         if (assignment == null || !assignment.copies().contains(node.name())) follower.drop(shard);
         wakeWriter();

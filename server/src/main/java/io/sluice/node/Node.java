@@ -223,6 +223,7 @@ final class Node {
                 memory,
                 status::onChange);
         replication = new Replication(context);
+        primaries.onAwaited(shard -> fibers.start(() -> replication.hastenTakeover(shard)));
         Gauge.builder("sluice.log.limit.bytes", () -> NodeContext.forBusyShards(context.logBytes()))
                 .description("Unpublished log at which this node holds writes back")
                 .register(meters);

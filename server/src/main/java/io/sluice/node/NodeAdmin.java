@@ -1,5 +1,7 @@
 package io.sluice.node;
 
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
 import io.sluice.binary.Formats;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterAdmin;
@@ -12,6 +14,7 @@ import io.sluice.schema.Records;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -33,21 +36,28 @@ final class NodeAdmin implements ClusterAdmin {
         this.transport = transport;
         transport.register(
                 STATUS,
-                (_, _) -> CompletableFuture.supplyAsync(
-                        () -> Records.toBytes(StatusDelta.between(StatusDelta.NOTHING, status.get()))));
+                (_, request) -> CompletableFuture.supplyAsync(() -> {
+                    // Release 0.5.0 sends nothing, and takes no notice of what it is sent.
+                    List<String> indices = request.length == 0 ? List.of() : new Decoder(request).strings();
+                    NodeStatus wanted =
+                            indices.isEmpty() ? status.get() : status.get().narrowedTo(Set.copyOf(indices));
+                    return Records.toBytes(StatusDelta.between(StatusDelta.NOTHING, wanted));
+                }));
     }
 
     @Override
-    public CompletableFuture<ClusterStatus> status() {
+    public CompletableFuture<ClusterStatus> status(List<String> indices) {
         Stream<String> alive = cluster.layout().nodes().keySet().stream().filter(cluster.layout()::isAlive);
         List<String> asked =
                 Stream.concat(Stream.of(cluster.localNode()), alive).distinct().toList();
-        return Broadcast.call(transport, asked, STATUS, new byte[0]).thenApplyAsync(replies -> {
-            SortedMap<String, NodeStatus> answers = new TreeMap<>();
-            replies.forEach((node, reply) -> answers.put(
-                    node, Records.fromBytes(reply, StatusDelta.class).applyTo(StatusDelta.NOTHING)));
-            return new ClusterStatus(layoutAsHeard(), answers);
-        });
+        return Broadcast.call(
+                        transport, asked, STATUS, new Encoder().strings(indices).toBytes())
+                .thenApplyAsync(replies -> {
+                    SortedMap<String, NodeStatus> answers = new TreeMap<>();
+                    replies.forEach((node, reply) -> answers.put(
+                            node, Records.fromBytes(reply, StatusDelta.class).applyTo(StatusDelta.NOTHING)));
+                    return new ClusterStatus(layoutAsHeard(), answers);
+                });
     }
 
     @Override

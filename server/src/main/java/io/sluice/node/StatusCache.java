@@ -5,6 +5,7 @@ import io.sluice.blob.StoreHealth;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.id.ShardId;
 import io.sluice.load.NodeLoad;
+import io.sluice.load.Passes;
 import io.sluice.replication.Replication;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Signal;
@@ -66,14 +67,17 @@ final class StatusCache {
     }
 
     void keepCurrent(Replication replication, LoadWatch load, Runnable tellController) {
+        long listsDueAt = 0;
         while (true) {
             changed.await(UPDATE_EVERY_MILLIS);
             boolean tell = urgent;
             urgent = false;
             DiskState now = disk;
             StoreHealth store = bucket.health();
-            List<NodeStatus.CopyStatus> copies = replication.copies();
-            List<NodeStatus.PrimaryStatus> primaries = replication.primaries();
+            boolean lists = tell || fibers.millis() >= listsDueAt;
+            List<NodeStatus.CopyStatus> copies = lists ? replication.copies() : current.copies();
+            List<NodeStatus.PrimaryStatus> primaries = lists ? replication.primaries() : current.primaries();
+            if (lists) listsDueAt = fibers.millis() + Passes.USUAL.routineGapMillis(copies.size(), 0);
             current = new NodeStatus(
                     store.failingMillis(),
                     now.freeBytes(),
@@ -83,10 +87,10 @@ final class StatusCache {
                     now.shards(),
                     copies,
                     primaries,
-                    load.given(copies, primaries),
+                    lists ? load.given(copies, primaries) : current.load(),
                     problems.of(replication));
             if (tell) tellController.run();
-            fibers.sleep(MIN_GAP_MILLIS);
+            fibers.sleep(Math.max(MIN_GAP_MILLIS, tell ? Passes.USUAL.urgentGapMillis(copies.size()) : 0));
         }
     }
 }

@@ -5,6 +5,7 @@ import io.sluice.cluster.FakeView;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.id.ShardId;
+import io.sluice.load.Passes;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.replication.Replication;
 import io.sluice.replication.message.Messages;
@@ -30,7 +31,12 @@ import org.jspecify.annotations.Nullable;
 /** A machine: its disk, and the production replication code of the process that now runs on it. */
 final class SimNode implements Machine {
     /** What a run's nodes are configured with. The sizes are tiny, so that small files take the paths of large ones. */
-    record Settings(long refreshMillis, long graceMillis, long packBytes, long partBytes, long logBytes) {}
+    record Settings(
+            long refreshMillis, long graceMillis, long packBytes, long partBytes, long logBytes, Passes passes) {
+        Settings(long refreshMillis, long graceMillis, long packBytes, long partBytes, long logBytes) {
+            this(refreshMillis, graceMillis, packBytes, partBytes, logBytes, Passes.USUAL);
+        }
+    }
 
     /** Stands in for the router's request, which every release takes. */
     private static final Transport.Action HASTEN = new Transport.Action("sim.hasten", Transport.Lane.CONTROL);
@@ -178,7 +184,8 @@ final class SimNode implements Machine {
                 settings.logBytes(),
                 // With the smaller, many slices do not fit.
                 new MemoryBudget(settings.logBytes()),
-                () -> {});
+                () -> {},
+                settings.passes());
         final Replication replication = new Replication(context);
         private final Map<ShardId, ModelStorage> storages = new HashMap<>();
 

@@ -3,6 +3,7 @@ package io.sluice.sim;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
 import io.sluice.id.ShardId;
+import io.sluice.load.Passes;
 import io.sluice.replication.cleanup.Janitor;
 import io.sluice.replication.follow.Copy;
 import io.sluice.replication.message.Messages;
@@ -42,8 +43,17 @@ final class Simulation {
     private final Nemesis<SimNode> nemesis;
 
     Simulation(long seed) {
+        this(seed, 0, Passes.USUAL);
+    }
+
+    /** Two of its shards on a node count as many, so that they rest, and are taken over in turns. */
+    static Simulation asIfOfManyShards(long seed) {
+        return new Simulation(seed, 2, new Passes(150));
+    }
+
+    private Simulation(long seed, int moreShards, Passes passes) {
         world = new World(seed);
-        shards = IntStream.range(0, world.random().nextInt(1, 4))
+        shards = IntStream.range(0, moreShards + world.random().nextInt(1, 4))
                 .mapToObj(number -> new ShardId("index", number))
                 .toList();
         promises = new Promises(world, bucket, nodes, shards);
@@ -53,7 +63,8 @@ final class Simulation {
                 world.pick(List.of(1_000L, 2_000L, 5_000L)),
                 world.pick(List.of(8L, 60L, 1L << 20)),
                 world.pick(List.of(200L, 1L << 20)),
-                world.pick(List.of(512L, 2_048L, 1L << 20)));
+                world.pick(List.of(512L, 2_048L, 1L << 20)),
+                passes);
         promises.limitLogsTo(settings.logBytes() + ModelPrimary.RECORD_BYTES);
         for (int i = world.random().nextInt(2, 6); i > 0; i--)
             nodes.add(new SimNode(

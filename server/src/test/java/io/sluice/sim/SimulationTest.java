@@ -2,6 +2,7 @@ package io.sluice.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.binary.AtFeatureLevel;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
@@ -28,6 +29,12 @@ final class SimulationTest {
     @Test
     void theyAlsoHoldWhenPublishingStalls() {
         requireNoFailure(Math.ceilDiv(COUNT, 5), seed -> new Simulation(seed).withStalledPublishing());
+    }
+
+    @Test
+    @AtFeatureLevel(3)
+    void theyAlsoHoldOnThePathsForManyShards() {
+        requireNoFailure(Math.ceilDiv(COUNT, 5), Simulation::asIfOfManyShards);
     }
 
     @Test

@@ -26,6 +26,9 @@ final class ClusterState {
     /** The shards that are not known to be at their goal, with every copy serving. */
     final Set<ShardState> unsettled = new LinkedHashSet<>();
 
+    /** Counts the changes of any assignment, and of what any node says of its shards. Most reports come with none between them. */
+    long changes;
+
     /** Continues from the last controller's layout. */
     ClusterState(Layout layout, long nowMillis) {
         layout.nodes().values().forEach(this::restore);
@@ -40,7 +43,8 @@ final class ClusterState {
 
     void touch(ShardState shard) {
         unsettled.add(shard);
-        if (shard.home != null) shard.home.stale = true;
+        changes++;
+        if (shard.home != null) shard.home.touch(shard);
     }
 
     void touch(NodeState node) {
@@ -49,11 +53,14 @@ final class ClusterState {
         if (node.group != null) node.group.stale = true;
     }
 
-    /** Touches only the shards for which the news matters. */
-    void setStatus(NodeState node, NodeStatus status) {
+    /** Touches only the shards for which the news matters. False if nothing about shards has changed since the node's last report. */
+    boolean setStatus(NodeState node, NodeStatus status) {
         Map<ShardId, CopyStatus> oldCopies = node.copies;
         Map<ShardId, PrimaryStatus> oldPrimaries = node.primaries;
+        if (!status.copies().equals(node.status.copies()) || !status.primaries().equals(node.status.primaries()))
+            changes++;
         node.setStatus(status);
+        if (node.changesSeen == changes) return false;
         for (ShardState shard : node.assigned) {
             CopyStatus copy = node.copies.get(shard.id);
             PrimaryStatus primary = node.primaries.get(shard.id);
@@ -70,6 +77,8 @@ final class ClusterState {
                 touch(shard);
             }
         }
+        node.changesSeen = changes;
+        return true;
     }
 
     void remove(NodeState node) {
@@ -88,6 +97,7 @@ final class ClusterState {
         shard.setGoal(List.of());
         shard.moveHome(null);
         shards.remove(shard.id);
+        changes++;
         unsettled.remove(shard);
     }
 

@@ -4,11 +4,15 @@ import io.sluice.cluster.Layout.Pin;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +36,12 @@ final class Goals {
         this.deputy = chooseDeputy(group);
     }
 
-    static void update(Group group, Collection<NodeState> everyNode) {
+    /** Chooses for every shard. The result can choose again for one, for as long as no node changes. */
+    static Goals update(Group group, Collection<NodeState> everyNode) {
         Goals goals = new Goals(group, everyNode);
         group.shards.forEach(goals::choose);
         if (goals.calm) goals.evenOutMembers();
+        return goals;
     }
 
     private static @Nullable NodeState chooseDeputy(Group group) {
@@ -53,7 +59,7 @@ final class Goals {
                 .orElse(null);
     }
 
-    private void choose(ShardState shard) {
+    void choose(ShardState shard) {
         boolean stayPut = !shard.goal().isEmpty() && (shard.pin != Pin.NONE || !calm || shard.feedsOn != null);
         NodeState primary = choosePrimary(shard, stayPut);
         if (primary == null) return;
@@ -141,23 +147,37 @@ final class Goals {
 
     /** In a group with more members than a shard has copies, such as after a join, each member takes its part. */
     private void evenOutMembers() {
+        Map<NodeState, Integer> loads = new HashMap<>();
+        group.members.forEach(node -> loads.put(node, load(node)));
+        ToIntFunction<NodeState> load = node -> loads.getOrDefault(node, 0);
+        // Each pair of nodes goes through the shards once. What that misses is found at the next look.
+        Map<List<NodeState>, Iterator<ShardState>> untried = new HashMap<>();
         boolean moved = true;
         while (moved) {
             moved = false;
             List<NodeState> byLoad = group.members.stream()
                     .filter(node -> !node.isWriter())
-                    .sorted(Comparator.comparingInt(this::load))
+                    .sorted(Comparator.comparingInt(load))
                     .toList();
             for (NodeState light : byLoad) {
                 for (NodeState heavy : byLoad.reversed()) {
-                    if (load(heavy) - load(light) >= 2) moved |= shiftOneReplica(heavy, light);
+                    if (load.applyAsInt(heavy) - load.applyAsInt(light) < 2
+                            || !shiftOneReplica(
+                                    heavy,
+                                    light,
+                                    untried.computeIfAbsent(List.of(heavy, light), _ -> group.shards.iterator())))
+                        continue;
+                    loads.merge(heavy, -1, Integer::sum);
+                    loads.merge(light, 1, Integer::sum);
+                    moved = true;
                 }
             }
         }
     }
 
-    private boolean shiftOneReplica(NodeState from, NodeState to) {
-        for (ShardState shard : group.shards) {
+    private boolean shiftOneReplica(NodeState from, NodeState to, Iterator<ShardState> untried) {
+        while (untried.hasNext()) {
+            ShardState shard = untried.next();
             if (shard.pin != Pin.NONE
                     || shard.goal().indexOf(from) < 1
                     || shard.goal().contains(to)

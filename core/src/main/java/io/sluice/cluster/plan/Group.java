@@ -1,6 +1,7 @@
 package io.sluice.cluster.plan;
 
 import io.sluice.cluster.Layout;
+import io.sluice.load.Passes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -29,6 +30,14 @@ final class Group {
     /** Whether its writer and its shards' goals need another look. */
     boolean stale = true;
 
+    /** The shards that need another look by themselves. In a group of many, the whole follows only now and then. */
+    private final Set<ShardState> touched = new LinkedHashSet<>();
+
+    private boolean awaitsWholeLook;
+    private long wholeLookAtMillis = Long.MIN_VALUE / 2;
+    private long stepsAtMillis = Long.MIN_VALUE / 2;
+    private @Nullable Goals goals;
+
     Group(int id) {
         this.id = id;
     }
@@ -51,11 +60,55 @@ final class Group {
     void add(ShardState shard) {
         shards.add(shard);
         shardsByIndex.merge(shard.id.indexUuid(), 1, Integer::sum);
+        touch(shard);
+    }
+
+    void touch(ShardState shard) {
+        touched.add(shard);
+        awaitsWholeLook = true;
+    }
+
+    /** Nothing is known to have changed. */
+    void sweep(long nowMillis) {
+        if (nowMillis - wholeLookAtMillis < Passes.USUAL.idleGapMillis(shards.size(), 0)) return;
+        shards.forEach(shard -> shard.forgiveBy(nowMillis));
         stale = true;
+    }
+
+    boolean needsWholeLook(long nowMillis) {
+        return stale
+                || (awaitsWholeLook
+                        && nowMillis - wholeLookAtMillis >= 2 * Passes.USUAL.routineGapMillis(shards.size(), 0));
+    }
+
+    /** Brings its writer and its goals up to date, and returns the shards that it has looked at. */
+    Collection<ShardState> replan(Collection<NodeState> everyNode, long nowMillis) {
+        if (goals != null && !needsWholeLook(nowMillis)) {
+            List<ShardState> some = List.copyOf(touched);
+            touched.clear();
+            some.forEach(goals::choose);
+            return some;
+        }
+        stale = false;
+        awaitsWholeLook = false;
+        touched.clear();
+        wholeLookAtMillis = nowMillis;
+        stepsAtMillis = nowMillis;
+        electWriter(nowMillis);
+        goals = Goals.update(this, everyNode);
+        return shards;
+    }
+
+    /** Whether its shards that only wait, for a turn or a timer, should be looked at in this plan. */
+    boolean takeTurnForSteps(long nowMillis) {
+        if (nowMillis < stepsAtMillis) return false;
+        stepsAtMillis = nowMillis + Passes.USUAL.urgentGapMillis(shards.size());
+        return true;
     }
 
     void remove(ShardState shard) {
         shards.remove(shard);
+        touched.remove(shard);
         shardsByIndex.computeIfPresent(shard.id.indexUuid(), (_, count) -> count == 1 ? null : count - 1);
     }
 

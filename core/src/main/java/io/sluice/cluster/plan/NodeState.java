@@ -57,6 +57,15 @@ final class NodeState {
     Map<ShardId, PrimaryStatus> primaries = Map.of();
     Set<ShardId> stored = Set.of();
 
+    /** As {@link ClusterState#changes}, when its status was last gone through. */
+    long changesSeen = -1;
+
+    /** Of its intended shards: the bytes that it does not serve yet, and the largest. They are added up once for each plan. */
+    private long incomingBytes;
+
+    private long largestBytes;
+    private boolean bytesAreKnown;
+
     NodeState(String name) {
         this.name = name;
     }
@@ -70,6 +79,25 @@ final class NodeState {
         slow = next.problems().stream().anyMatch(NodeStatus.Problem::slow);
         diskExhausted = DiskReserve.isExhausted(next.freeDiskBytes(), next.totalDiskBytes());
         status = next;
+        forgetBytes();
+    }
+
+    void intend(ShardState shard) {
+        if (intended.add(shard) && bytesAreKnown) count(shard);
+    }
+
+    void unintend(ShardState shard) {
+        if (intended.remove(shard) && bytesAreKnown && !serves(shard)) incomingBytes -= shard.sizeBytes;
+    }
+
+    /** Call it when sizes or copies may have changed. */
+    void forgetBytes() {
+        bytesAreKnown = false;
+    }
+
+    private void count(ShardState shard) {
+        if (!serves(shard)) incomingBytes += shard.sizeBytes;
+        largestBytes = Math.max(largestBytes, shard.sizeBytes);
     }
 
     /** Whether it is here and will stay. */
@@ -146,14 +174,15 @@ final class NodeState {
     /** Leaves room for the copies that are on their way, and a quarter more. A copy in the {@link DiskReserve} would stop writes. */
     boolean hasRoomFor(ShardState shard) {
         if (status.totalDiskBytes() == 0 || holds(shard) || stores(shard)) return true;
-        long incomingBytes = shard.sizeBytes;
-        long largestBytes = shard.sizeBytes;
-        for (ShardState other : intended) {
-            if (!other.equals(shard) && !serves(other)) incomingBytes += other.sizeBytes;
-            largestBytes = Math.max(largestBytes, other.sizeBytes);
+        if (!bytesAreKnown) {
+            incomingBytes = 0;
+            largestBytes = 0;
+            intended.forEach(this::count);
+            bytesAreKnown = true;
         }
-        long reserveBytes = DiskReserve.bytes(status.totalDiskBytes(), largestBytes);
-        return status.freeDiskBytes() - reserveBytes >= incomingBytes + incomingBytes / 4;
+        long neededBytes = incomingBytes + (intended.contains(shard) ? 0 : shard.sizeBytes);
+        long reserveBytes = DiskReserve.bytes(status.totalDiskBytes(), Math.max(largestBytes, shard.sizeBytes));
+        return status.freeDiskBytes() - reserveBytes >= neededBytes + neededBytes / 4;
     }
 
     Layout.Member toMember() {

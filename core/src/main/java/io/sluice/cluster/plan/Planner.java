@@ -10,6 +10,7 @@ import io.sluice.cluster.StatusDelta;
 import io.sluice.id.ShardId;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -163,10 +164,11 @@ public final class Planner {
         if (node == null) return;
         boolean wasSlow = node.slow;
         boolean wasExhausted = node.diskExhausted;
-        state.setStatus(node, status);
+        boolean news = state.setStatus(node, status);
         if (node.slow != wasSlow || node.diskExhausted != wasExhausted) touch(node);
         unfitWriters.onStatus(node, nowMillis);
-        shares.review(node, nowMillis);
+        if (news) shares.review(node, nowMillis);
+        else shares.renew(node, nowMillis);
     }
 
     /** The nodes that one node cannot reach at present. */
@@ -192,6 +194,7 @@ public final class Planner {
      * @param repeated whether this order may have been carried out before, so that a move which is already a goal is passed over
      */
     public void move(List<ClusterAdmin.Move> moves, boolean repeated) {
+        state.nodes.values().forEach(NodeState::forgetBytes);
         MoveGoals.makeAll(state, moves, repeated);
         moves.forEach(move -> draft.noteOrder(Layout.subjectOf(move.shard())));
     }
@@ -225,6 +228,7 @@ public final class Planner {
     public @Nullable LayoutDelta plan(long nowMillis) {
         unfitWriters.judge(state.nodes.values(), nowMillis).forEach(this::touch);
         removeLongAbsent(nowMillis);
+        state.nodes.values().forEach(NodeState::forgetBytes);
         if (!coldStart.waitsForDisks(nowMillis)) {
             if (nowMillis >= regroupAtMillis) regroup(nowMillis);
             sweep(nowMillis);
@@ -267,7 +271,7 @@ public final class Planner {
         if (placed) state.groups.seat(nodes);
         else state.groups.seatAfresh(nodes, state.shards.keySet());
         Collection<Group> groups = state.groups.all();
-        groups.stream().filter(group -> group.stale).forEach(group -> group.electWriter(nowMillis));
+        groups.stream().filter(group -> group.needsWholeLook(nowMillis)).forEach(group -> group.electWriter(nowMillis));
         state.shards.values().stream()
                 .filter(shard -> shard.home == null)
                 .forEach(shard -> HomeGroups.house(shard, groups));
@@ -299,29 +303,34 @@ public final class Planner {
         if (group == null) return;
         sweepAtMillis = nowMillis + SHORTEST_SWEEP_MILLIS / state.groups.all().size();
         lastSweptGroup = group.id;
-        group.shards.forEach(shard -> shard.forgiveBy(nowMillis));
-        group.stale = true;
+        group.sweep(nowMillis);
     }
 
     private void advance(long nowMillis) {
+        Set<Group> waiting = new HashSet<>();
+        Set<ShardState> evenSo = new HashSet<>();
         for (Group group : state.groups.all()) {
-            if (!group.stale) continue;
-            group.stale = false;
-            group.electWriter(nowMillis);
-            group.members.forEach(draft::touch);
-            Goals.update(group, state.nodes.values());
-            state.unsettled.addAll(group.shards);
+            if (group.needsWholeLook(nowMillis)) group.members.forEach(draft::touch);
+            Collection<ShardState> replanned = group.replan(state.nodes.values(), nowMillis);
+            state.unsettled.addAll(replanned);
+            if (group.takeTurnForSteps(nowMillis)) continue;
+            waiting.add(group);
+            evenSo.addAll(replanned);
         }
-        state.unsettled.removeIf(shard -> advance(shard, nowMillis));
+        Set<NodeState> changed = new LinkedHashSet<>();
+        state.unsettled.removeIf(shard ->
+                (!waiting.contains(shard.home) || evenSo.contains(shard)) && advance(shard, changed, nowMillis));
+        if (!changed.isEmpty()) state.changes++;
+        changed.forEach(node -> shares.review(node, nowMillis));
     }
 
-    /** Returns whether the shard has settled. */
-    private boolean advance(ShardState shard, long nowMillis) {
+    /** Returns whether the shard has settled. If its assignment has changed, its nodes are added to those. */
+    private boolean advance(ShardState shard, Set<NodeState> changed, long nowMillis) {
 
         PrimarySteps.advance(shard, nowMillis);
 
         copySteps.advance(shard, state.nodes.values(), nowMillis);
-        if (draft.update(shard)) shard.copies().forEach(node -> shares.review(node, nowMillis));
+        if (draft.update(shard)) changed.addAll(shard.copies());
         return shard.isIn(PrimaryState.ACTIVE)
                 && shard.primary != null
                 && shard.isMeantToLead(shard.primary)

@@ -31,6 +31,7 @@ final class RequestShares {
 
     private final double cap;
     private final Set<NodeState> behind = new HashSet<>();
+    private final Set<NodeState> busy = new HashSet<>();
     private final Map<NodeState, Integer> needs = new HashMap<>();
     /** The soonest first. */
     private final LinkedHashMap<NodeState, Long> busyUntilMillis = new LinkedHashMap<>();
@@ -48,12 +49,20 @@ final class RequestShares {
         totalNeed += need - Objects.requireNonNullElse(needs.put(node, need), 0);
         if (node.isBehind()) behind.add(node);
         else behind.remove(node);
-        if (isBusy(node)) busyUntilMillis.putLast(node, nowMillis + STAYS_BUSY_MILLIS);
+        if (isBusy(node)) busy.add(node);
+        else busy.remove(node);
+        renew(node, nowMillis);
+    }
+
+    /** The node is as it was at its last review. */
+    void renew(NodeState node, long nowMillis) {
+        if (busy.contains(node)) busyUntilMillis.putLast(node, nowMillis + STAYS_BUSY_MILLIS);
     }
 
     void forget(NodeState node) {
         totalNeed -= Objects.requireNonNullElse(needs.remove(node), 0);
         busyUntilMillis.remove(node);
+        busy.remove(node);
         behind.remove(node);
     }
 

@@ -87,9 +87,9 @@ final class ShardState {
 
     void setGoal(List<NodeState> nodes) {
         if (nodes.equals(goal)) return;
-        goal.forEach(node -> node.intended.remove(this));
+        goal.forEach(node -> node.unintend(this));
         goal = List.copyOf(nodes);
-        goal.forEach(node -> node.intended.add(this));
+        goal.forEach(node -> node.intend(this));
     }
 
     /** What each replica would bear with so many more of them. */
@@ -176,7 +176,7 @@ final class ShardState {
     /** For a while, the node is this shard's last choice. */
     void shun(NodeState node, long nowMillis) {
         shunnedUntilMillis.put(node, nowMillis + SHUN_MILLIS);
-        if (home != null) home.stale = true;
+        if (home != null) home.touch(this);
     }
 
     boolean shuns(NodeState node) {

@@ -182,6 +182,11 @@ public final class Copy {
         changes.announce();
     }
 
+    /** The same, for one that it has most likely heard of. Then nothing is woken. */
+    void aimAtIfNew(Pointer checkpoint) {
+        if (checkpoint.id().isAfter(latestId())) aimAt(checkpoint);
+    }
+
     /** Spares a request for a manifest that this node has just written. */
     void remember(Manifest manifest) {
         publishedHere = manifest;

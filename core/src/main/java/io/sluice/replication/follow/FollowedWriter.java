@@ -1,7 +1,6 @@
 package io.sluice.replication.follow;
 
 import io.sluice.format.Head;
-import io.sluice.replication.message.Messages;
 import org.jspecify.annotations.Nullable;
 
 /** Which writer a copy follows, and when its head must next be read. */
@@ -16,13 +15,12 @@ final class FollowedWriter {
     private static final long READ_WITHOUT_HINTS_MILLIS = 1_000;
 
     private static final long MIN_GAP_MILLIS = 50;
-    private static final long HINT_OVERDUE_MILLIS = Messages.HEARTBEAT_MILLIS * 5 / 2;
 
     private @Nullable String writer;
     private long term;
     private Head.@Nullable Entry entry;
     private long entryCounter;
-    private long hintedAt = -HINT_OVERDUE_MILLIS;
+    private long hintOverdueAt;
     private long readAt = -READ_EVERY_MILLIS;
     private boolean readSoon;
 
@@ -62,8 +60,8 @@ final class FollowedWriter {
         }
     }
 
-    void onHint(String from, long now) {
-        if (from.equals(writer)) hintedAt = now;
+    void onHint(String from, long now, long heartbeatMillis) {
+        if (from.equals(writer)) hintOverdueAt = now + heartbeatMillis * 5 / 2;
     }
 
     void onRead(long sentAt) {
@@ -84,7 +82,6 @@ final class FollowedWriter {
     long nextReadAt(boolean sparing) {
         if (readSoon) return readAt + MIN_GAP_MILLIS;
         if (sparing) return readAt + READ_SPARINGLY_MILLIS;
-        return Math.clamp(
-                hintedAt + HINT_OVERDUE_MILLIS, readAt + READ_WITHOUT_HINTS_MILLIS, readAt + READ_EVERY_MILLIS);
+        return Math.clamp(hintOverdueAt, readAt + READ_WITHOUT_HINTS_MILLIS, readAt + READ_EVERY_MILLIS);
     }
 }

@@ -140,6 +140,11 @@ public final class Follower {
         return copy != null && copy.isOpen() && !stopped ? copy : null;
     }
 
+    /** How many copies it keeps. */
+    public int size() {
+        return wanted.size();
+    }
+
     /** Also true of a copy that is closing. Any thread may call it. */
     public boolean has(ShardId shard) {
         return copies.containsKey(shard);
@@ -184,7 +189,7 @@ public final class Follower {
         List<Copy> concerned = copiesIn(head);
         learn(head, concerned);
         for (Copy copy : concerned) {
-            copy.source().onHint(head.writer(), node.now());
+            copy.source().onHint(head.writer(), node.now(), Messages.heartbeatMillis(head, node.passes()));
             Head.Entry entry = copy.source().entry();
             if (entry != null
                     && entry.copies().contains(node.name())
@@ -251,7 +256,9 @@ public final class Follower {
                 if (dueIn <= 0) startRead(group.getKey(), group.getValue());
                 else wait = Math.min(wait, dueIn);
             }
-            wake.await(wait);
+            long gap = Math.min(wait, node.passes().urgentGapMillis(size()));
+            if (gap > 0) node.fibers().sleep(gap);
+            wake.await(wait - gap);
         }
     }
 

@@ -35,6 +35,11 @@ final class HeadReader {
     /** The copies of a wide new index would otherwise ask for their records faster than its primaries can write them. */
     private static final int MISSES_PER_ROUND = 16;
 
+    /** A group's shards have seldom had more writers than it has members. */
+    private static final int MOST_SAMPLES = 6;
+
+    private static final long SAMPLING_MILLIS = 5_000;
+
     private final NodeContext node;
     private final Runnable onOwnerRead;
     private final Set<Copy> readingOwner = new HashSet<>();
@@ -65,17 +70,39 @@ final class HeadReader {
         terms.keySet().forEach(copy -> copy.source().onAnswered(sentAt.millis()));
         onHead.accept(head, copies);
         terms.forEach((copy, term) -> {
-            if (!proveIfHeld(head, copy, sentAt) && !canWait(copy))
+            if (!proveIfHeld(head, copy, sentAt) && !canWait(head, copy))
                 startOwnerRead(copy, () -> proveByOwner(head, copy, term, sentAt));
         });
     }
 
     void findOwners(List<Copy> copies) {
+        if (node.passes().areMany(unasked(copies).size()))
+            node.fibers().waitFor(node.fibers().run(() -> findOwnersBySample(copies)), SAMPLING_MILLIS);
         List<Copy> due = Stream.concat(
-                        copies.stream().filter(copy -> !ownerless.contains(copy)),
-                        ownerless.stream().limit(MISSES_PER_ROUND))
+                        unasked(copies).stream(), ownerless.stream().limit(MISSES_PER_ROUND))
                 .toList();
         due.forEach(this::findOwner);
+    }
+
+    private List<Copy> unasked(List<Copy> copies) {
+        return copies.stream()
+                .filter(copy -> copy.isOpen() && copy.source().writer() == null && !ownerless.contains(copy))
+                .toList();
+    }
+
+    /** After a restart, one copy's owner record leads to a head that names most of the others. */
+    private void findOwnersBySample(List<Copy> copies) {
+        for (int samples = 0; samples < MOST_SAMPLES; samples++) {
+            List<Copy> left = unasked(copies);
+            if (left.size() < node.passes().shardsWorth(MISSES_PER_ROUND)) return;
+            Copy sample = left.get(node.fibers().random().nextInt(left.size()));
+            Requests requests = node.bucket().requests(Priority.URGENT, sample::isOpen);
+            Owner owner = readOwner(requests, sample);
+            if (owner == null) return;
+            onHead.accept(Stored.head(requests, owner.writer()).value(), left);
+            left.forEach(copy -> copy.source().readSoon());
+            onOwnerRead.run();
+        }
     }
 
     private void findOwner(Copy copy) {
@@ -115,9 +142,11 @@ final class HeadReader {
         return true;
     }
 
-    /** An owner record costs a request for each shard, which a takeover under way needs more if they are scarce. */
-    private boolean canWait(Copy copy) {
-        return node.bucket().budget().underPressure() && copy.hasRecentProof();
+    /** An owner record costs a request for each shard, which a takeover under way needs more if they are scarce, or the shards many. */
+    private boolean canWait(Head head, Copy copy) {
+        return (node.bucket().budget().underPressure()
+                        || node.passes().areMany(head.entries().size()))
+                && copy.hasRecentProof();
     }
 
     /** The shard was free to claim or not yet published. If nobody has claimed it even now, nobody had then. */
@@ -135,7 +164,7 @@ final class HeadReader {
     private void prove(Copy copy, Owner.Base latest, Moment sentAt) {
         Pointer checkpoint = latest.checkpoint();
         if (checkpoint == null) return;
-        copy.aimAt(checkpoint);
+        copy.aimAtIfNew(checkpoint);
         // The writer neither waits for a copy that it does not list nor keeps files for it.
         if (latest.copies().contains(node.name())) copy.prove(checkpoint.id(), sentAt);
     }

@@ -60,8 +60,10 @@ final class LogWatch {
                             .add(copy);
             }
             byWriter.forEach((writer, group) -> node.fibers().start(() -> watch(writer, group)));
-            node.fibers().sleep(MIN_GAP_MILLIS);
-            wake.await(ASK_EVERY_MILLIS - MIN_GAP_MILLIS);
+            int shards = byWriter.values().stream().mapToInt(List::size).sum();
+            long gap = Math.clamp(2 * node.passes().urgentGapMillis(shards), MIN_GAP_MILLIS, ASK_EVERY_MILLIS);
+            node.fibers().sleep(gap);
+            wake.await(ASK_EVERY_MILLIS - gap);
         }
     }
 

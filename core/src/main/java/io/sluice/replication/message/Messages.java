@@ -1,5 +1,7 @@
 package io.sluice.replication.message;
 
+import io.sluice.format.Head;
+import io.sluice.load.Passes;
 import io.sluice.transport.Transport;
 import java.time.Duration;
 
@@ -43,7 +45,17 @@ public final class Messages {
     public static final byte[] EMPTY = new byte[0];
 
     /** A writer repeats its hint this often, so that its followers can tell a quiet writer from a lost one. */
-    public static final long HEARTBEAT_MILLIS = 500;
+    private static final long HEARTBEAT_MILLIS = 500;
+
+    /** The replies must come before a silent copy is dropped. */
+    private static final long LONGEST_HEARTBEAT_MILLIS = 2_500;
 
     private Messages() {}
+
+    /** A hint has an entry for each shard, so a writer of thousands repeats it less often. */
+    public static long heartbeatMillis(Head head, Passes passes) {
+        return Math.min(
+                LONGEST_HEARTBEAT_MILLIS,
+                passes.routineGapMillis(2 * head.entries().size(), HEARTBEAT_MILLIS));
+    }
 }

@@ -4,6 +4,7 @@ import io.sluice.blob.Bucket;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.id.ShardId;
+import io.sluice.load.Passes;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.runtime.Fibers;
 import io.sluice.shard.ShardHost;
@@ -29,10 +30,36 @@ public record NodeContext(
         long packBytes,
         long logBytes,
         MemoryBudget memory,
-        Runnable statusChanged) {
+        Runnable statusChanged,
+        Passes passes) {
 
     /** One request moves this much in about 45 ms. */
     public static final long PACK_BYTES = 4L << 20;
+
+    public NodeContext(
+            Fibers fibers,
+            Bucket bucket,
+            Transport transport,
+            ClusterView cluster,
+            ShardHost host,
+            long cleanupGraceMillis,
+            long packBytes,
+            long logBytes,
+            MemoryBudget memory,
+            Runnable statusChanged) {
+        this(
+                fibers,
+                bucket,
+                transport,
+                cluster,
+                host,
+                cleanupGraceMillis,
+                packBytes,
+                logBytes,
+                memory,
+                statusChanged,
+                Passes.USUAL);
+    }
 
     /**
      * What a node like this one replays, flushes and publishes in about half of the 10 s in which writes must resume. It is

@@ -39,7 +39,7 @@ final class Hints {
     void sendHeartbeats() {
         while (writer.running()) {
             send(writer.publisher().head());
-            node.fibers().sleep(Messages.HEARTBEAT_MILLIS);
+            node.fibers().sleep(Messages.heartbeatMillis(writer.publisher().head(), node.passes()));
         }
     }
 
@@ -62,8 +62,7 @@ final class Hints {
 
     private SortedSet<String> followers() {
         SortedSet<String> nodes = new TreeSet<>();
-        writer.primaryTerms()
-                .forEach(primaryTerm -> nodes.addAll(primaryTerm.trackedCopies().followers()));
+        writer.primaryTerms().forEach(primaryTerm -> primaryTerm.trackedCopies().addFollowersTo(nodes));
         return nodes;
     }
 }

@@ -19,7 +19,7 @@ public final class PlannedStops {
         List<TrackedCopies> copiesByShard =
                 writer.primaryTerms().stream().map(PrimaryTerm::trackedCopies).toList();
         copiesByShard.forEach(trackedCopies -> trackedCopies.onStopping(stopping));
-        writer.publisher().wake();
+        writer.publisher().reviewSoon();
         long deadline = node.now() + Messages.TIMEOUT.toMillis() / 2;
         while (copiesByShard.stream().anyMatch(trackedCopies -> trackedCopies.mayBeInHead(stopping))) {
             if (node.now() >= deadline) return false;

@@ -70,6 +70,9 @@ public final class PrimaryTerm {
     private @Nullable PinnedCapture capture;
     private volatile BooleanSupplier busy = () -> false;
     private Runnable tellPrimaryOfCheckpoint = () -> {};
+    private Runnable onActive = () -> {};
+    private volatile boolean resting;
+    private Layout.@Nullable Assignment reviewed;
     private long capturedAt;
     private volatile long startedAt;
     private boolean releaseAsked;
@@ -94,6 +97,10 @@ public final class PrimaryTerm {
         this.held = new HeldWrites(node.fibers());
         this.rounds = new PublishWaiters(node.fibers(), wake);
         this.history = new HistoryKeeper(node, writer, this, shard, term);
+    }
+
+    public void whenActive(Runnable listener) {
+        onActive = listener;
     }
 
     /** Stops writes, publishes a final checkpoint marked as released, and ends. */
@@ -166,6 +173,7 @@ public final class PrimaryTerm {
             startedAt = node.now();
             primary.start();
             enter(NodeStatus.PrimaryState.ACTIVE);
+            onActive.run();
             while (!releaseAsked) serveOneRound(primary);
             enter(NodeStatus.PrimaryState.RELEASING);
             node.fibers().perform(primary::stop);
@@ -182,17 +190,15 @@ public final class PrimaryTerm {
     }
 
     private void serveOneRound(Primary primary) {
+        boolean rested = restIfIdle(primary);
         long due = nextRefreshAt();
-
-        wake.await(Math.min(due - node.now(), CHORES_EVERY_MILLIS));
+        if (!rested) wake.await(Math.min(due - node.now(), CHORES_EVERY_MILLIS));
         checkRunning();
         if (releaseAsked) return;
         boolean forced = rounds.begin();
         boolean departing = preparation.isPlanned();
         boolean refresh = forced || node.now() >= due || writer.log().isPinnedBy(shard);
-        boolean changed = primary.changed()
-                || writer.log().mark(shard) != null
-                || checkpoints.merges().awaitsCapture();
+        boolean changed = hasChanged(primary);
         if (refresh && changed) {
             publishChanges(primary);
         } else {
@@ -208,6 +214,28 @@ public final class PrimaryTerm {
         rounds.finish(Objects.requireNonNull(checkpoints.published()).manifest(), Objects.requireNonNull(capture));
         checkpoints.moveOutOfPacks(Objects.requireNonNull(capture));
         history.review();
+    }
+
+    private boolean hasChanged(Primary primary) {
+        return primary.changed()
+                || writer.log().mark(shard) != null
+                || checkpoints.merges().awaitsCapture();
+    }
+
+    /** Among thousands, a shard with nothing to publish sleeps through its refreshes. Its next write wakes it. */
+    private boolean restIfIdle(Primary primary) {
+        long millis = node.passes().idleGapMillis(writer.shardCount(), 0);
+        if (millis == 0 || preparation.isPlanned() || checkpoints.merges().inFlight() > 0) return false;
+        // Set before the look, so that a write which the look misses sees it.
+        resting = true;
+        boolean idle = !hasChanged(primary);
+        if (idle) {
+            wake.await(millis);
+            // Or the write would be published at once, in a pack of its own.
+            capturedAt = node.now();
+        }
+        resting = false;
+        return idle;
     }
 
     private long nextRefreshAt() {
@@ -234,6 +262,7 @@ public final class PrimaryTerm {
         CompletableFuture<Void> stored = history.recent()
                 .append(record, node.now() + interval, slot -> onConfirmed(slot, maxSeqNo, mayHold, acknowledge));
         promisedMillis.accumulateAndGet(interval, Math::min);
+        if (resting) wake.raise();
         return stored.thenCompose(_ -> released);
     }
 
@@ -319,10 +348,16 @@ public final class PrimaryTerm {
         return unpublished.firstSlot(checkpoints.hasUnpublished());
     }
 
+    /** Whether the layout has changed the shard since its last {@link #review}, or it has had none. */
+    boolean isReassigned() {
+        return reviewed == null || !reviewed.equals(node.assignment(shard));
+    }
+
     /** Follows the layout and the copies' reports. */
     void review() {
         Layout layout = node.cluster().layout();
         Layout.Assignment assignment = layout.shards().get(shard);
+        reviewed = assignment;
         if (assignment != null) {
             trackedCopies.assign(
                     assignment.copies(), name -> name.equals(node.name()) || layout.isAlive(name), node.now());

@@ -3,6 +3,8 @@ package io.sluice.replication.publish;
 import io.sluice.blob.Hedging;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.LayoutVersion;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
@@ -54,6 +56,8 @@ final class Publisher {
     private long headAt;
     private long counterAsked;
     private long packsPublished;
+    private long reviewsAllAt;
+    private Layout reviewedLayout = Layout.NONE;
 
     Publisher(
             NodeContext node,
@@ -119,14 +123,37 @@ final class Publisher {
     void run() {
         try {
             while (writer.running()) {
-                writer.primaryTerms().forEach(PrimaryTerm::review);
-                if (headIsDue()) publishRound();
-                else wake.await(CHORES_EVERY_MILLIS);
+                review();
+                if (headIsDue()) {
+                    publishRound();
+                    continue;
+                }
+                long gap = node.passes().urgentGapMillis(writer.shardCount()) / 8;
+                if (gap > 0) node.fibers().sleep(gap);
+                wake.await(node.passes().routineGapMillis(writer.shardCount(), CHORES_EVERY_MILLIS));
             }
         } catch (CancellationException _) {
             // The writer ended while a request was being retried.
         }
         new Seals(node.fibers(), node.bucket().requests(Priority.URGENT, () -> true)).mendHead(head());
+    }
+
+    /** Has every shard reviewed before the next head. */
+    void reviewSoon() {
+        reviewsAllAt = node.now();
+        wake();
+    }
+
+    private void review() {
+        Layout layout = node.cluster().layout();
+        boolean all = node.now() >= reviewsAllAt || !layout.nodes().equals(reviewedLayout.nodes());
+        boolean moved = !LayoutVersion.of(layout).equals(LayoutVersion.of(reviewedLayout));
+        for (PrimaryTerm primaryTerm : writer.primaryTerms()) {
+            if (all || primaryTerm.checkpoints().hasUnpublished() || (moved && primaryTerm.isReassigned()))
+                primaryTerm.review();
+        }
+        reviewedLayout = layout;
+        if (all) reviewsAllAt = node.now() + 2 * node.passes().routineGapMillis(writer.shardCount(), 0);
     }
 
     private boolean headIsDue() {

@@ -137,9 +137,15 @@ final class TrackedCopies {
 
     /** Every node that has or is getting a copy. One that was abandoned is still sent hints, and rejoins by answering. */
     SortedSet<String> followers() {
-        SortedSet<String> nodes = holders();
-        nodes.addAll(assignedAt.keySet());
+        SortedSet<String> nodes = new TreeSet<>();
+        addFollowersTo(nodes);
         return nodes;
+    }
+
+    void addFollowersTo(Set<String> nodes) {
+        nodes.addAll(assignedAt.keySet());
+        nodes.addAll(listed);
+        nodes.addAll(leavingUntil.keySet());
     }
 
     /** The nodes for which objects are kept. */

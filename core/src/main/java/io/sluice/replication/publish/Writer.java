@@ -23,6 +23,8 @@ import io.sluice.runtime.Moment;
 import io.sluice.shard.CommitPoint;
 import io.sluice.shard.DeposedException;
 import io.sluice.shard.Primary;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -62,6 +64,7 @@ public final class Writer {
     private final AtomicLong unarchivedBytes = new AtomicLong();
     private volatile boolean running = true;
     private long fencedManifests;
+    private @Nullable List<PrimaryTerm> inOrder;
 
     private Writer(NodeContext node, Stored<Head> head, WitnessReceipts receipts, Listener listener) {
         this.node = node;
@@ -124,6 +127,7 @@ public final class Writer {
         ShardId shard = claim.shard();
         PrimaryTerm primaryTerm = new PrimaryTerm(node, this, claim);
         primaryTerms.put(shard, primaryTerm);
+        inOrder = null;
         onOpen.accept(primaryTerm);
         Primary primary = null;
         try {
@@ -147,6 +151,7 @@ public final class Writer {
             return true;
         } finally {
             primaryTerms.remove(shard);
+            inOrder = null;
             log.takeMark(shard);
             if (primary != null) close(primary, shard);
         }
@@ -275,7 +280,9 @@ public final class Writer {
     /** A shard that pins much of the log publishes ahead of its refresh. Any thread may call it. */
     private void onLogGrown() {
         node.fibers().start(() -> {
-            primaryTerms.values().forEach(PrimaryTerm::wake);
+            primaryTerms.values().stream()
+                    .filter(each -> log.mark(each.shard()) != null)
+                    .forEach(PrimaryTerm::wake);
             publisher.wake();
         });
     }
@@ -302,18 +309,23 @@ public final class Writer {
     }
 
     List<PrimaryTerm> primaryTerms() {
-        return List.copyOf(primaryTerms.values());
+        if (inOrder == null) inOrder = List.copyOf(primaryTerms.values());
+        return inOrder;
+    }
+
+    int shardCount() {
+        return primaryTerms.size();
     }
 
     long nextRefreshAfter(PrimaryTerm primaryTerm, long last, long intervalMillis) {
         long stretched = RefreshPhases.stretched(intervalMillis, log.intervalMillis());
         long shift = primaryTerm.isBusy() ? phases.betweenPhases(stretched) : 0;
-        return shift
-                + phases.nextAfter(
-                        last - shift,
-                        stretched,
-                        primaryTerms.headMap(primaryTerm.shard()).size(),
-                        primaryTerms.size());
+        return shift + phases.nextAfter(last - shift, stretched, positionOf(primaryTerm), primaryTerms.size());
+    }
+
+    private int positionOf(PrimaryTerm primaryTerm) {
+        if (phases.count() == 1) return 0;
+        return Collections.binarySearch(primaryTerms(), primaryTerm, Comparator.comparing(PrimaryTerm::shard));
     }
 
     StoreHealth storeHealth() {

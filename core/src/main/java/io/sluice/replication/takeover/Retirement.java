@@ -9,6 +9,7 @@ import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.Owner;
 import io.sluice.id.ShardId;
+import io.sluice.load.Passes;
 import io.sluice.runtime.Fibers;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -26,7 +27,7 @@ public final class Retirement {
     public Retirement(Fibers fibers, Bucket bucket, ToLongFunction<Head> witnessedSlots) {
         this.fibers = fibers;
         this.requests = bucket.requests(Priority.URGENT, () -> true);
-        this.takeover = new Takeover(fibers, bucket, Takeover.LITTLE_MEMORY_BYTES, witnessedSlots);
+        this.takeover = new Takeover(fibers, bucket, Takeover.LITTLE_MEMORY_BYTES, Passes.USUAL, witnessedSlots);
     }
 
     /** The shards are out of the catalog, so their primaries are releasing them, which spares their writers a seal. */

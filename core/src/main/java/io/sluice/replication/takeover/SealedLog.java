@@ -2,8 +2,10 @@ package io.sluice.replication.takeover;
 
 import io.sluice.format.LogSlot;
 import io.sluice.format.Owner;
+import io.sluice.id.ShardId;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,15 @@ record SealedLog(Owner.LogRange range, List<Slot> slots) {
             int length,
             int plainLength,
             @Nullable LogSlot content) {}
+
+    /** Those with records in the slots that it holds. */
+    Stream<ShardId> knownShards() {
+        return slots.stream()
+                .flatMap(slot -> Stream.ofNullable(slot.content()))
+                .flatMap(content -> content.items().stream())
+                .map(LogSlot.Item::shard)
+                .distinct();
+    }
 
     /** A gap in a sealed log means that its shards have moved on, and that it has been removed. */
     static CancellationException gone(String key) {

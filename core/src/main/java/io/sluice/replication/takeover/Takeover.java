@@ -12,12 +12,14 @@ import io.sluice.format.Keys;
 import io.sluice.format.Owner;
 import io.sluice.format.Stored;
 import io.sluice.id.ShardId;
+import io.sluice.load.Passes;
 import io.sluice.runtime.Fibers;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,9 @@ public final class Takeover {
 
     /** A release takes a moment. An owner that has not made one by now is not going to. */
     private static final long RELEASE_PATIENCE_MILLIS = 10_000;
+
+    /** Shorter than a failed takeover waits for its next try, which must look at the log afresh. */
+    private static final long DEPOSED_KEPT_MILLIS = 2_000;
 
     /** The new owner record, and the log records to replay on top of its base. */
     public record Won(Stored<Owner> owner, ShardLog log) {}
@@ -70,7 +75,12 @@ public final class Takeover {
     /** A writer's shards fail over together, and share the work of sealing it. */
     private final Map<String, CompletableFuture<Deposed>> deposing = new HashMap<>();
 
-    private final Map<String, CompletableFuture<Void>> reading = new HashMap<>();
+    /** When each of those was last of use. Only a writer with many shards is remembered, since they take turns. */
+    private final Map<String, Long> usedAt = new HashMap<>();
+
+    private final Passes passes;
+    private final HeadReads heads;
+    private Consumer<ShardId> onLogged = _ -> {};
     private final Map<Owner.LogRange, CompletableFuture<SealedLog>> surveying = new HashMap<>();
 
     /**
@@ -78,16 +88,29 @@ public final class Takeover {
      *
      * @param witnessedSlots as {@link Witnesses#ask}
      */
-    public Takeover(Fibers fibers, Bucket bucket, long memoryBytes, ToLongFunction<Head> witnessedSlots) {
+    public Takeover(
+            Fibers fibers, Bucket bucket, long memoryBytes, Passes passes, ToLongFunction<Head> witnessedSlots) {
         this.fibers = fibers;
+        this.passes = passes;
         this.bucket = bucket;
         // A conditional write that was sent is followed until its outcome is known.
         this.requests = bucket.requests(Priority.URGENT, () -> true).hedged(new Hedging(0.2));
         this.seals = new Seals(fibers, requests);
+        this.heads = new HeadReads(fibers, requests);
         this.earlierOwners = new EarlierOwners(fibers, requests);
         this.witnessedSlots = witnessedSlots;
         this.surveyBytes = memoryBytes / 4;
         this.buffer = new SlotBuffer(fibers, requests, memoryBytes / 2);
+    }
+
+    /** The listener is told of shards that have records in a log which was just sealed. */
+    public void onLogged(Consumer<ShardId> listener) {
+        onLogged = listener;
+    }
+
+    /** A takeover has failed, perhaps for something in a log that may since have been mended. */
+    public void forgetDeposed() {
+        deposing.values().removeIf(CompletableFuture::isDone);
     }
 
     /** It comes between a shard's claim and its first checkpoint. Throws if the store fails that one key, or it is no longer wanted. */
@@ -149,7 +172,8 @@ public final class Takeover {
         long deadline = fibers.millis() + RELEASE_PATIENCE_MILLIS;
         while (order.awaitsRelease() && fibers.millis() < deadline) {
             order.awaitNews(RELEASE_POLL_MILLIS);
-            Head head = Stored.head(requests, owner.writer()).value();
+            heads.awaitEarlier(owner.writer());
+            Head head = heads.read(owner.writer()).value();
             if (hasLetGo(head, shard, owner)) return afterLettingGo(head, shard, owner);
             if (head.sealed()) break;
             // An owner that has published nothing cannot release, but it can retire its own term.
@@ -167,17 +191,8 @@ public final class Takeover {
 
     /** Null if another shard's takeover is deposing the writer. One that is reading its head is likely to, and is waited for. */
     private @Nullable Stored<Head> readUnlessDeposing(String writer) {
-        CompletableFuture<Void> earlier = reading.get(writer);
-        if (earlier != null) fibers.waitFor(earlier, Fibers.FOREVER);
-        if (deposing.containsKey(writer)) return null;
-        CompletableFuture<Void> own = new CompletableFuture<>();
-        reading.put(writer, own);
-        try {
-            return Stored.head(requests, writer);
-        } finally {
-            reading.remove(writer, own);
-            own.complete(null);
-        }
+        heads.awaitEarlier(writer);
+        return deposing.containsKey(writer) ? null : heads.read(writer);
     }
 
     private static boolean hasLetGo(Head head, ShardId shard, Owner owner) {
@@ -199,17 +214,31 @@ public final class Takeover {
         CompletableFuture<Deposed> shared = deposing.computeIfAbsent(
                 writer,
                 _ -> fibers.supply(() -> {
+                    boolean keep = false;
                     try {
-
                         bucket.testConditions();
                         Head head = seals.sealHead(Objects.requireNonNull(seen)).value();
                         CompletableFuture<Long> witnessed = fibers.supply(() -> witnessedSlots.applyAsLong(head));
-                        return new Deposed(head, seals.sealLog(head, surveyBytes, witnessed));
+                        SealedLog log = seals.sealLog(head, surveyBytes, witnessed);
+                        log.knownShards().forEach(onLogged);
+                        keep = passes.areMany(head.entries().size());
+                        return new Deposed(head, log);
                     } finally {
-                        deposing.remove(writer);
+                        if (!keep) deposing.remove(writer);
+                        else if (usedAt.put(writer, fibers.millis()) == null)
+                            fibers.start(() -> forgetOnceUnused(writer));
                     }
                 }));
+        usedAt.replace(writer, fibers.millis());
         return fibers.await(shared);
+    }
+
+    private void forgetOnceUnused(String writer) {
+        do {
+            fibers.sleep(DEPOSED_KEPT_MILLIS);
+        } while (fibers.millis() - usedAt.getOrDefault(writer, 0L) < DEPOSED_KEPT_MILLIS);
+        usedAt.remove(writer);
+        deposing.computeIfPresent(writer, (_, work) -> work.isDone() ? null : work);
     }
 
     private boolean stillOwns(ShardId shard, Owner owner) {

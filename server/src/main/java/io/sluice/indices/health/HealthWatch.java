@@ -1,12 +1,15 @@
 package io.sluice.indices.health;
 
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.indices.IndexExpression;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Looks at the cluster's health, once or until it is good enough. It uses the cached catalog, so it works while the store is down. */
 public final class HealthWatch {
@@ -23,7 +26,11 @@ public final class HealthWatch {
     }
 
     public CompletableFuture<ClusterHealth> now(IndexExpression indices) {
-        return admin.status()
+        return now(indices, List.of());
+    }
+
+    private CompletableFuture<ClusterHealth> now(IndexExpression indices, List<String> uuids) {
+        return admin.status(uuids)
                 .thenApplyAsync(status -> ClusterHealth.of(status, indices.indices(catalogs.current()))
                         .whileFilling(catalogs.current()));
     }
@@ -31,9 +38,18 @@ public final class HealthWatch {
     /** Completes with the first health that is good enough, or with the last one. Cancelling it ends the watch. */
     public CompletableFuture<ClusterHealth> await(
             IndexExpression indices, Predicate<ClusterHealth> goodEnough, Duration timeout) {
-        Watch watch = new Watch(indices, goodEnough, timeout);
-        watch.look();
-        return watch.result;
+        return new Watch(() -> now(indices), goodEnough, timeout).start();
+    }
+
+    /** The same for one index, which may be gone. The nodes say nothing of their other shards, which may be thousands. */
+    public CompletableFuture<ClusterHealth> awaitIndex(
+            String name, Predicate<ClusterHealth> goodEnough, Duration timeout) {
+        IndexExpression named = IndexExpression.lenient(List.of(name));
+        Supplier<CompletableFuture<ClusterHealth>> look = () -> {
+            IndexMetadata index = catalogs.current().indices().get(name);
+            return now(named, index == null ? List.of() : List.of(index.uuid()));
+        };
+        return new Watch(look, goodEnough, timeout).start();
     }
 
     /** Ends every wait with its next look, as if its time were up. */
@@ -44,28 +60,36 @@ public final class HealthWatch {
     private final class Watch {
         final CompletableFuture<ClusterHealth> result = new CompletableFuture<>();
         private final long startNanos = System.nanoTime();
-        private final IndexExpression indices;
+        private final Supplier<CompletableFuture<ClusterHealth>> health;
         private final Predicate<ClusterHealth> goodEnough;
         private final Duration timeout;
 
-        Watch(IndexExpression indices, Predicate<ClusterHealth> goodEnough, Duration timeout) {
-            this.indices = indices;
+        Watch(
+                Supplier<CompletableFuture<ClusterHealth>> health,
+                Predicate<ClusterHealth> goodEnough,
+                Duration timeout) {
+            this.health = health;
             this.goodEnough = goodEnough;
             this.timeout = timeout;
         }
 
-        void look() {
+        CompletableFuture<ClusterHealth> start() {
+            look();
+            return result;
+        }
+
+        private void look() {
             if (result.isDone()) return;
-            now(indices).thenAccept(this::judge).whenComplete((_, failure) -> {
+            health.get().thenAccept(this::judge).whenComplete((_, failure) -> {
                 if (failure != null) result.completeExceptionally(failure);
             });
         }
 
-        private void judge(ClusterHealth health) {
+        private void judge(ClusterHealth seen) {
             long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
             long leftMillis = timeout.toMillis() - waitedMillis;
-            if (leftMillis <= 0 || stopped || goodEnough.test(health)) {
-                result.complete(health);
+            if (leftMillis <= 0 || stopped || goodEnough.test(seen)) {
+                result.complete(seen);
                 return;
             }
             // Each look asks every node, so a long wait looks seldom.

@@ -11,7 +11,6 @@ import io.sluice.error.SluiceException;
 import io.sluice.failure.Errors;
 import io.sluice.id.Uuids;
 import io.sluice.indices.IndexCreator;
-import io.sluice.indices.IndexExpression;
 import io.sluice.indices.IndexResolver;
 import io.sluice.indices.IndexTarget;
 import io.sluice.indices.health.ClusterHealth;
@@ -36,7 +35,7 @@ import java.util.function.UnaryOperator;
 
 /** Creates indices, on request or on a first write, and waits until they can be used. */
 public final class IndexLifecycle implements IndexCreator {
-    private static final int MAX_SHARDS_PER_NODE = 1000;
+    private static final int MAX_SHARDS_PER_NODE = 3000;
     private static final int MAX_AUTO_CREATIONS = 64;
 
     private final SecureRandom random = new SecureRandom();
@@ -101,8 +100,8 @@ public final class IndexLifecycle implements IndexCreator {
             CompletableFuture<Boolean> acknowledged = editor.acknowledgment(stored, timeout);
             if (needed == 0) return acknowledged.thenApply(known -> new Outcome(known, true));
             // An index that is deleted meanwhile has nothing left to wait for.
-            return health.await(
-                            IndexExpression.lenient(List.of(name)),
+            return health.awaitIndex(
+                            name,
                             now -> now.indices().isEmpty()
                                     || (enough.test(now) && now.count(WantedCopy.State.INITIALIZING) == 0),
                             timeout)
@@ -116,8 +115,7 @@ public final class IndexLifecycle implements IndexCreator {
         int needed = index == null ? 0 : neededCopies(activeCopies, index);
         if (needed <= 1) return CompletableFuture.completedFuture(true);
         Predicate<ClusterHealth> enough = now -> now.shards().allMatch(shard -> shard.active() >= needed);
-        return health.await(IndexExpression.lenient(List.of(name)), enough, timeout)
-                .thenApply(enough::test);
+        return health.awaitIndex(name, enough, timeout).thenApply(enough::test);
     }
 
     private Draft draft(String name, Blueprint request, String activeCopies, StoredTemplates templates) {

@@ -35,6 +35,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** This node's primaries, and the door through which routers reach them. Thread-safe. */
@@ -56,6 +57,7 @@ public final class Primaries implements AutoCloseable {
     private final Map<ShardId, ShardQueue> active = new ConcurrentHashMap<>();
     private final Queue<Parked> parked = new ConcurrentLinkedQueue<>();
     private volatile boolean closed;
+    private volatile Consumer<ShardId> awaited = _ -> {};
     private volatile Feeder feeder = (_, _, _) -> CompletableFuture.completedFuture(new ShardReply.NotHere());
 
     /** Answers for the rebuilds that this node's primaries feed. */
@@ -87,6 +89,11 @@ public final class Primaries implements AutoCloseable {
         catalog.onChange(next -> capacity.forget(uuid -> next.byUuid(uuid) == null));
         cluster.onChange(_ -> wakeParked());
         expireNowAndThen();
+    }
+
+    /** The listener is told of a shard whose takeover a request waits for. It must not block. */
+    public void onAwaited(Consumer<ShardId> listener) {
+        awaited = listener;
     }
 
     public void feedWith(Feeder next) {
@@ -199,6 +206,7 @@ public final class Primaries implements AutoCloseable {
         CompletableFuture<Boolean> woken = new CompletableFuture<>();
         Parked entry = new Parked(shard, woken);
         parked.add(entry);
+        awaited.accept(shard);
         if (!isTakingOver(shard)) woken.complete(true);
         return scheduler.completeOnTimeout(woken, false, MAX_PARK_MILLIS).whenComplete((_, _) -> parked.remove(entry));
     }

@@ -1,0 +1,114 @@
+package io.sluice.replication;
+
+import io.sluice.id.ShardId;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.Signal;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lines up a node's takeovers when it has many. Begun together, thousands would all end late, and run the store out of requests. So those
+ * that something <i>awaits</i> go first, and the rest follow at the pace of the node's share. For fibers only.
+ */
+final class TakeoverTurns {
+    private static final int MOST_AT_ONCE = 128;
+
+    /** So few leave the processors to those that are awaited. They are also the first to go, before anybody has asked. */
+    private static final int MOST_BESIDE_AWAITED = 24;
+
+    /** The owner record is read and written, and the rest is shared. */
+    private static final double REQUESTS_EACH = 2.5;
+
+    /** So many need not wait for the share, as other urgent requests do not. */
+    private static final double BURST = 400;
+
+    /** One that takes longer is loading, or stuck, and holds up no other. */
+    private static final long LONGEST_TURN_MILLIS = 5_000;
+
+    private static final long POLL_MILLIS = 20;
+
+    private final NodeContext node;
+    private final Signal wake;
+    private final Set<ShardId> unfinished = new HashSet<>();
+    private final SequencedMap<ShardId, CompletableFuture<Boolean>> waiting = new LinkedHashMap<>();
+    private final SequencedSet<ShardId> awaited = new LinkedHashSet<>();
+    private final SequencedMap<ShardId, Long> begunAt = new LinkedHashMap<>();
+    private final Set<ShardId> awaitedUnderWay = new HashSet<>();
+    private boolean dealing;
+    private int room;
+
+    TakeoverTurns(NodeContext node) {
+        this.node = node;
+        this.wake = new Signal(node.fibers());
+    }
+
+    /** The shard is about to ask for its turn. */
+    void expect(ShardId shard) {
+        unfinished.add(shard);
+    }
+
+    /** Returns once the shard may be taken, or {@link #end} was called. */
+    void await(ShardId shard) {
+        expect(shard);
+        if (!node.passes().areMany(unfinished.size())) return;
+        CompletableFuture<Boolean> turn = new CompletableFuture<>();
+        waiting.put(shard, turn);
+        if (!dealing) node.fibers().start(this::deal);
+        dealing = true;
+        node.fibers().waitFor(turn, Fibers.FOREVER);
+    }
+
+    /** A request waits for the shard, or its copies lack a write. */
+    void hasten(ShardId shard) {
+        if (begunAt.containsKey(shard)) awaitedUnderWay.add(shard);
+        else if (unfinished.contains(shard) && awaited.add(shard)) wake.raise();
+    }
+
+    /** The shard takes writes, or is no longer being taken. */
+    void end(ShardId shard) {
+        unfinished.remove(shard);
+        awaited.remove(shard);
+        if (begunAt.remove(shard) != null) room = Math.min(MOST_AT_ONCE, room + 2);
+        awaitedUnderWay.remove(shard);
+        CompletableFuture<Boolean> turn = waiting.remove(shard);
+        if (turn != null) turn.complete(false);
+    }
+
+    private void deal() {
+        double credit = BURST;
+        room = MOST_BESIDE_AWAITED;
+        while (!waiting.isEmpty()) {
+            long now = node.now();
+            while (!begunAt.isEmpty() && now - begunAt.firstEntry().getValue() >= LONGEST_TURN_MILLIS)
+                awaitedUnderWay.remove(begunAt.pollFirstEntry().getKey());
+            for (ShardId next = next(credit); next != null; next = next(credit)) {
+                credit = Math.max(0, credit - 1);
+                begunAt.put(next, now);
+                if (awaited.remove(next)) awaitedUnderWay.add(next);
+                Objects.requireNonNull(waiting.remove(next)).complete(true);
+            }
+            wake.await(POLL_MILLIS);
+            double earned = node.bucket().budget().share() / REQUESTS_EACH * (double) (node.now() - now) / 1_000;
+            credit = Math.max(credit, Math.min(MOST_BESIDE_AWAITED, credit + earned));
+        }
+        dealing = false;
+    }
+
+    private @Nullable ShardId next(double credit) {
+        if (waiting.isEmpty()) return null;
+        for (ShardId shard : awaited) {
+            if (waiting.containsKey(shard)) return awaitedUnderWay.size() < MOST_AT_ONCE ? shard : null;
+        }
+        int others = begunAt.size() - awaitedUnderWay.size();
+        boolean hasRoom = others < node.passes().shardsWorth(awaitedUnderWay.isEmpty() ? room : MOST_BESIDE_AWAITED);
+        return hasRoom && credit >= 1 ? waiting.firstEntry().getKey() : null;
+    }
+}
