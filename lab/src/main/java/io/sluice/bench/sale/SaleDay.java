@@ -158,16 +158,19 @@ public final class SaleDay {
         store.call(Request.of("PUT", "/_admin/faults", faults)).json();
     }
 
-    /** What the cluster can carry is the highest step at which it answers 99% of each kind. */
+    /**
+     * What the cluster can carry is the most that it answers in a second. The steps go on until a tenth is refused, since a node that
+     * is nearly full refuses a few, and full ones work in larger batches.
+     */
     private void overload() throws IOException, InterruptedException {
         List<SteadyPeriod> steps = new ArrayList<>(List.of(steady("steady", BUSY)));
-        SteadyPeriod carried = steps.getFirst();
-        while (carries(steps.getLast())) {
-            carried = steps.getLast();
-            steps.add(crowd.send("rising", carried.demand().times(1.2, 1), STEP, null));
-        }
-        SteadyPeriod during = crowd.send("overload", carried.demand().times(3, 1), options.duration, null);
-        show("most carried", carried);
+        while (answers(steps.getLast(), 90))
+            steps.add(crowd.send("rising", steps.getLast().demand().times(1.2, 1), STEP, null));
+        double carried = steps.stream().mapToDouble(SaleDay::goodput).max().orElseThrow();
+        crowd.send("recovery", usual, STEP, null);
+        SteadyPeriod during =
+                crowd.send("overload", usual.times(3 * carried / usual.searches(), 1), options.duration, null);
+        steps.stream().filter(step -> answers(step, 99)).reduce((_, later) -> later).ifPresent(step -> show("most carried", step));
         show("overload", during);
         if (!keptUp(steps.getLast()) || !keptUp(during))
             card.note("The generator fell behind in the overload, so that row measures it too. Raise --listings");
@@ -182,12 +185,18 @@ public final class SaleDay {
             card.atLeast("overload", reach.label + " goodput, % of peak", 100 * goodput / peak, 90);
             card.atMost("overload", reach.label + " p99, ms", p99(during, reach), reach == Reach.ROUTED ? 250 : 600);
         }
+        card.atMost("overload", "acknowledgment p99, ms", during.millis(Timing.ACK, 99), 300);
+        card.atMost("overload", "freshness p99, ms", during.millis(Timing.FRESHNESS, 99), 1_200);
     }
 
-    private static boolean carries(SteadyPeriod period) {
+    private static double goodput(SteadyPeriod period) {
+        return Reach.ROUTED.goodput(period.results()) + Reach.SEARCH_BOX.goodput(period.results());
+    }
+
+    private static boolean answers(SteadyPeriod period, double percent) {
         return keptUp(period)
-                && Reach.ROUTED.percentAnswered(period.results()) >= 99
-                && Reach.SEARCH_BOX.percentAnswered(period.results()) >= 99;
+                && Reach.ROUTED.percentAnswered(period.results()) >= percent
+                && Reach.SEARCH_BOX.percentAnswered(period.results()) >= percent;
     }
 
     private static boolean keptUp(SteadyPeriod period) {
@@ -205,14 +214,17 @@ public final class SaleDay {
         List<SteadyPeriod> returning = whileStarting("zone returning", lost, before.demand());
         show("before zone", before);
         show("zone lost", without);
-        requireAnswers("zone lost", without, 99.9);
+        requireTimelyAnswers("zone lost", without);
         for (int i = 0; i < returning.size(); i++) {
             String name = "zone returning " + (i + 1);
             show(name, returning.get(i));
-            requireAnswers(name, returning.get(i), 99.9);
-            for (Reach reach : Reach.values())
-                card.atMost(name, reach.label + " p99, ms", p99(returning.get(i), reach), p99(without, reach));
+            requireTimelyAnswers(name, returning.get(i));
         }
+    }
+
+    private void requireTimelyAnswers(String row, SteadyPeriod period) {
+        for (Reach reach : Reach.values())
+            card.atLeast(row, reach.label + " within 500 ms, %", reach.percentAnsweredWithin(500, period.results()), 99.9);
     }
 
     private List<SteadyPeriod> whileStarting(String name, List<String> nodes, SaleDemand demand) throws Exception {

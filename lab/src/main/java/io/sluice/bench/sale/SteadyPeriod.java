@@ -37,6 +37,10 @@ public record SteadyPeriod(
             return sent == 0 ? 100 : 100.0 * answered(results) / sent;
         }
 
+        double percentAnsweredWithin(long millis, Results results) {
+            return percentAnswered(results) * results.histogram(timing).getPercentileAtOrBelowValue(1_000 * millis) / 100;
+        }
+
         double goodput(Results results) {
             return (double) answered(results) / results.seconds();
         }
