@@ -51,18 +51,20 @@ final class SearchReplay {
     }
 
     /** Each stream sends one search at a time, for as long as they are wanted. */
-    void start(int streams, Consumer<WarmUpRequests.Request> send, BooleanSupplier wanted) {
+    void start(int streams, Consumer<WarmUpRequests.Request> send, BooleanSupplier wanted, BooleanSupplier rests) {
         running.addAndGet(streams);
         for (int i = 0; i < streams; i++)
-            Thread.ofPlatform().name("warm-up-replay").daemon().start(() -> play(send, wanted));
+            Thread.ofPlatform().name("warm-up-replay").daemon().start(() -> play(send, wanted, rests));
     }
 
-    private void play(Consumer<WarmUpRequests.Request> send, BooleanSupplier wanted) {
+    private void play(Consumer<WarmUpRequests.Request> send, BooleanSupplier wanted, BooleanSupplier rests) {
+        CompilersTurn compilers = new CompilersTurn();
         try {
             while (wanted.getAsBoolean()) {
                 int turn = taken.getAndIncrement();
                 if (turn >= MOST_PASSES * requests.size()) return;
                 play(send, turn);
+                compilers.restWhile(rests);
             }
         } finally {
             running.decrementAndGet();

@@ -73,6 +73,7 @@ public final class WarmUp {
     private final SearchSample searchSample;
     private final SearchSampleFile file;
     private final boolean rehearsesBesideItsStart;
+    private final boolean hasCoresToSpare;
     private volatile boolean replayAwaited;
     private volatile boolean tookClients;
     private volatile boolean stopped;
@@ -81,6 +82,7 @@ public final class WarmUp {
     public WarmUp(Plan plan, SlowStart slowStart, MemoryLedger memory, @Nullable Security security) {
         this.slowStart = slowStart;
         this.rehearsesBesideItsStart = plan.catchUpFirst() && plan.hasCoresToSpare();
+        this.hasCoresToSpare = plan.hasCoresToSpare();
         this.memory = memory;
         this.security = security;
         this.rounds = new RehearsalRounds(plan.folder(), plan.rounds(), security);
@@ -195,7 +197,8 @@ public final class WarmUp {
                     replay.start(
                             streams(),
                             network::send,
-                            () -> !stopped && slowStart.isCold(shards) && !hasClients(before));
+                            () -> !stopped && slowStart.isCold(shards) && !hasClients(before),
+                            this::leavesCompilersTheirTurn);
                 settle(shards, replay);
                 slowStart.onWarmed(shards);
             }
@@ -216,6 +219,11 @@ public final class WarmUp {
         return slowStart.isWarm() ? 1 : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MOST_STREAMS);
     }
 
+    /** Only while other copies have its searches, since resting delays what the first searches need. */
+    private boolean leavesCompilersTheirTurn() {
+        return !hasCoresToSpare && !stopped && slowStart.isCarried();
+    }
+
     private boolean hasClients(long answeredBefore) {
         return searchSample.answered() - answeredBefore >= SEARCHES_THAT_TAKE_OVER && !slowStart.has(Service.WAITING);
     }
@@ -229,7 +237,9 @@ public final class WarmUp {
             if (monitor.isOver(building, compiledMillis(), uptimeMillis())) return;
             if (!building && !replay.isRunning()) replayAwaited = false;
             if (!slowStart.isWarm() && hasNoWorkYet() && rounds.areLeft()) {
+                CompilersTurn turn = new CompilersTurn();
                 rehearseAll(replay.isRunning() ? FEW_SEARCHES : SEARCHES);
+                turn.restWhile(this::leavesCompilersTheirTurn);
                 continue;
             }
             // Left until the compilers are idle, the writes would set them to work again under a full load.
