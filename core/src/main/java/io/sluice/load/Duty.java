@@ -10,8 +10,11 @@ public enum Duty {
     /** It has primaries that have lost half their replicas or more. It lasts only while their writes keep up. */
     STANDING_IN(1, Duration.ZERO),
 
-    /** It is becoming a writer or the controller, and others wait for that. */
-    TAKING_OFFICE(0.5, Duration.ofMillis(250));
+    /**
+     * It is becoming a writer or the controller, and others wait for that. With a longer wait, the other copies would refuse searches
+     * before they passed it any.
+     */
+    TAKING_OFFICE(0.5, Duration.ofMillis(30));
 
     /** The part of its processors that searches may fill. */
     final double share;

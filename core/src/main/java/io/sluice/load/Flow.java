@@ -6,14 +6,9 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
-/** Jobs that share one part of the threads, and are served in order. It also judges whether it can take more. */
+/** Jobs that share one part of the threads, and are served in order. */
 final class Flow {
-    /** A burst or a pause may queue freely for this long. */
-    private static final long PATIENCE_NANOS = 1_000_000_000;
-    /** And a queue that has stopped growing for this long. */
-    private static final long DRAINING_NANOS = 5_000_000_000L;
-
-    private static final int CAPACITY = 4_096;
+    private static final long UNUSED_AFTER_NANOS = 1_000_000_000;
     private static final int MAX_HALVINGS = 3;
     private static final double KEPT_EACH_PERIOD = 0.75;
     /** It counts as so many starts. */
@@ -38,14 +33,9 @@ final class Flow {
 
     private long countedUntil;
     private long movedAt;
-    private long lastShortAt;
-    private long sheddingUntil;
-    private int longest;
 
     Flow(Key key, long now) {
         this.key = key;
-        this.lastShortAt = now;
-        this.sheddingUntil = now;
         this.movedAt = now;
     }
 
@@ -56,10 +46,7 @@ final class Flow {
 
     void add(QueuedJob job, long now) {
         count(now);
-        if (fresh.isEmpty()) {
-            movedAt = now;
-            lastShortAt = now;
-        }
+        if (fresh.isEmpty()) movedAt = now;
         fresh.add(job);
     }
 
@@ -91,37 +78,12 @@ final class Flow {
     }
 
     /** Call it once in each of the queue's periods. */
-    void review(double guessNanos, long now) {
-        boolean grew = fresh.size() > longest;
-        longest = Math.max(longest, fresh.size());
-        if (!isLong(guessNanos, now)) {
-            lastShortAt = now;
-            longest = 0;
-        } else if (now - lastShortAt > (grew ? PATIENCE_NANOS : DRAINING_NANOS)) {
-            keepShedding(now);
-        }
+    void endPeriod() {
         recentStarts *= KEPT_EACH_PERIOD;
         recentNanos *= KEPT_EACH_PERIOD;
     }
 
-    /** Refusing keeps the queue short. Without a memory of it, each such success would buy another second of queueing. */
-    void keepShedding(long now) {
-        sheddingUntil = now + PATIENCE_NANOS;
-    }
-
-    boolean sheds(long now) {
-        return now - sheddingUntil < 0;
-    }
-
-    boolean isLong(double guessNanos, long now) {
-        return !fresh.isEmpty() && waitNanos(guessNanos, now) > key.kind().targetNanos;
-    }
-
-    boolean isFull() {
-        return fresh.size() >= CAPACITY;
-    }
-
     boolean isUnused(long now) {
-        return jobs == 0 && !sheds(now) && now - movedAt > PATIENCE_NANOS;
+        return jobs == 0 && now - movedAt > UNUSED_AFTER_NANOS;
     }
 }

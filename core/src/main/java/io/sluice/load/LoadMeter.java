@@ -32,6 +32,7 @@ public final class LoadMeter {
     private Duty duty = Duty.NONE;
     private double owedNanos;
     private long workedNanos;
+    private double shardsPerWideCall = 5;
     private long settledAtNanos;
     private boolean searched;
     private long sampledWorkNanos;
@@ -55,6 +56,22 @@ public final class LoadMeter {
         Quoted lane = isCostly ? costly : cheap;
         long wait = Math.max(scheduler.waitNanos(SearchJobKind.ofSearch(isCostly), caller), (long) owedNanos);
         return new ExpectedWait(wait + duty.addedWaitNanos, lane.usualAfter(wait, now) + duty.addedWaitNanos);
+    }
+
+    /**
+     * For the answer to a call of so many shards. A node that has used up its share counts as full, but as no more: the share is
+     * kept only while other copies have room.
+     */
+    public synchronized Congestion congestion(boolean isCostly, Caller caller, int shardCount) {
+        if (isCostly) shardsPerWideCall += (shardCount - shardsPerWideCall) / 8;
+        double ofShare = SearchJobKind.ofSearch(isCostly).levelOf((long) owedNanos);
+        return scheduler.congestionFor(caller).withCommon(Math.min(ofShare, Congestion.FULL));
+    }
+
+    /** For a search that was refused where it entered. What it would have cost other nodes counts here too. */
+    public synchronized void onRefused(boolean isCostly, int shardCount) {
+        scheduler.countRefusal(
+                SearchJobKind.ofSearch(isCostly), isCostly ? shardCount / shardsPerWideCall : shardCount);
     }
 
     /** How hard searches are pressed: what a cheap one would wait now, or a part of what a costly one would, if that is more. */

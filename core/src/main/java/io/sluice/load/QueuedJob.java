@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Work in a {@link SearchScheduler}, which calls these methods under its lock. They must be quick, and not call the queue. */
 public abstract class QueuedJob {
+    /** The first of level 2. */
+    static final int LEAST_LONG_DOUBLINGS = 4;
+
     enum State {
         WAITING,
         RUNNING,
@@ -22,7 +25,10 @@ public abstract class QueuedJob {
     /** How often it has outrun what was allowed it. */
     int doublings;
 
-    boolean startedOver;
+    /** Whether it cannot be evicted, as long as it is on trial or for good. */
+    boolean keepsSeat;
+
+    long addedAtNanos;
     long allowedNanos;
     /** By the clock, in its turns. */
     long ranNanos;
@@ -54,6 +60,10 @@ public abstract class QueuedJob {
     /** 0 for a quick job. Each further level takes three doublings. */
     final int level() {
         return Math.ceilDiv(doublings, 3);
+    }
+
+    final boolean isLong() {
+        return doublings >= LEAST_LONG_DOUBLINGS;
     }
 
     final Flow flow() {

@@ -3,15 +3,34 @@ package io.sluice.load;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
-/** The slow jobs that have started. Each keeps a thread and its memory while it is paused, so their number is limited. */
+/**
+ * The slow jobs that have started. Each keeps a thread and its memory while it is paused, so their number is limited.
+ *
+ * <p>A job of the first level is <i>on trial</i>: most such are ordinary searches that cost a little more than usual. They have seats of
+ * their own, so that none waits for the <i>long</i> ones of the higher levels.
+ */
 final class RunningSlowJobs {
-    private static final int SPARE_SEATS = 8;
+    private static final int SPARE_SEATS = 7;
+    private static final double KEPT_EACH_TRIAL = 15.0 / 16;
+
+    /** Until so many long jobs have ended, they are taken to cost less than they have. The cheap ones among them may be about to end. */
+    private static final int ENDS_ASSUMED = 6;
+
+    /** What long jobs cost is remembered over about so many. */
+    private static final double ENDS_REMEMBERED = 64;
 
     private final int threads;
     private final HeavyCallers callers;
     private final BooleanSupplier shortOfMemory;
     private final List<QueuedJob> seated = new ArrayList<>();
+    private int onTrial;
+    /** The work of recent trials that found a long job, less that of those which ended. */
+    private double crowdNanos;
+
+    private double longWorkNanos;
+    private double longEnds;
 
     RunningSlowJobs(int threads, HeavyCallers callers, BooleanSupplier shortOfMemory) {
         this.callers = callers;
@@ -19,49 +38,115 @@ final class RunningSlowJobs {
         this.shortOfMemory = shortOfMemory;
     }
 
-    void add(QueuedJob job) {
+    /** For one that has waited for its seat. */
+    void addForGood(QueuedJob job) {
+        job.keepsSeat = true;
+        add(job);
+    }
+
+    private void add(QueuedJob job) {
         seated.add(job);
+        if (!job.isLong()) onTrial++;
         callers.change(job.caller, 1);
     }
 
     void remove(QueuedJob job) {
-        if (seated.remove(job)) callers.change(job.caller, -1);
+        if (!seated.remove(job)) return;
+        if (!job.isLong()) onTrial--;
+        callers.change(job.caller, -1);
     }
 
-    private int limit() {
-        return shortOfMemory.getAsBoolean() ? threads : 2 * threads + SPARE_SEATS;
+    /** Call it once the job's doublings have risen. */
+    void onOutran(QueuedJob job) {
+        if (job.doublings == 1) add(job);
+        if (job.doublings != QueuedJob.LEAST_LONG_DOUBLINGS) return;
+        onTrial--;
+        job.keepsSeat &= shortOfMemory.getAsBoolean();
+        crowdNanos = KEPT_EACH_TRIAL * crowdNanos + (double) job.allowedNanos / 2;
     }
 
-    private boolean areTaken() {
-        return seated.size() >= limit();
+    void onRan(QueuedJob job, long nanos) {
+        if (job.isLong()) longWorkNanos += (double) nanos;
     }
 
-    private boolean areTakenForLong() {
-        return shortOfMemory.getAsBoolean() || negligibleDoublings() > 0;
+    void onEnded(QueuedJob job) {
+        remove(job);
+        if (job.isLong()) {
+            double kept = 1 - 1 / ENDS_REMEMBERED;
+            longEnds = longEnds * kept + 1;
+            longWorkNanos *= kept;
+        } else {
+            crowdNanos = KEPT_EACH_TRIAL * crowdNanos - (double) job.allowedNanos / 4;
+        }
+        // The next crowd may be nothing like this one.
+        if (seated.isEmpty()) {
+            crowdNanos = 0;
+            longWorkNanos = 0;
+            longEnds = 0;
+        }
     }
 
-    /** A job with no more has cost an eighth of what most seated ones have, so its work is worth losing. */
-    private int negligibleDoublings() {
-        return seated.stream().mapToInt(job -> job.doublings).sorted().toArray()[seated.size() / 2] - 3;
+    /** The time from one long job's end to the next, if they had all the threads. */
+    double stepNanos() {
+        return longWorkNanos / (longEnds + ENDS_ASSUMED) / threads;
+    }
+
+    /** For jobs on trial, and as many for long ones. */
+    int limit() {
+        return 2 * threads + SPARE_SEATS;
+    }
+
+    private long count(Predicate<QueuedJob> which) {
+        return seated.stream().filter(which).count();
+    }
+
+    private static boolean hasLongSeat(QueuedJob job) {
+        return job.keepsSeat && job.isLong();
+    }
+
+    private boolean hasSeatForLongJob() {
+        return count(RunningSlowJobs::hasLongSeat) < limit();
+    }
+
+    /** Whether the seats for trials go mostly to long jobs. */
+    private boolean hasCrowd() {
+        return crowdNanos > 0;
+    }
+
+    /** While their seats are all taken, the trial that is furthest goes on first. That frees a seat, and soon shows a crowd. */
+    boolean goesBefore(QueuedJob job, QueuedJob other) {
+        return (!job.isLong() && onTrial >= limit())
+                ? job.doublings > other.doublings
+                : job.doublings < other.doublings;
     }
 
     /**
-     * Whether a seated job that has outrun its allowance must start over, so that quick ones need not wait for a seat. It stays as long
-     * as it can, since it may be an ordinary search that is nearly done.
+     * Whether a job that has outrun its allowance must start over, so that cheaper ones need not wait for a seat. A long one with no seat
+     * stays for a while, since it may be far cheaper than the rest.
      */
     boolean mustLeave(QueuedJob job) {
-        if (job.startedOver || seated.size() <= limit()) return false;
+        if (job.keepsSeat) return false;
         if (shortOfMemory.getAsBoolean()) return seated.indexOf(job) >= threads;
-        int negligible = negligibleDoublings();
-        return job.doublings == negligible || (job.doublings < negligible && seated.size() > 2 * limit());
+        // One that took each seat as it came free would keep the queue for them waiting for ever.
+        boolean othersWait = !job.flow().fresh.isEmpty();
+        if (!job.isLong()) return hasCrowd() && (onTrial > limit() || (othersWait && job.doublings > 1));
+        job.keepsSeat = !othersWait && hasSeatForLongJob();
+        return !job.keepsSeat
+                && (!isNegligible(job) || count(it -> it.isLong() && !it.keepsSeat && it.kind == job.kind) > threads);
     }
 
-    /** A job may turn out to be slow, so none starts while jobs of its kind that will soon end have the seats. */
+    /** Whether it has cost under an eighth of what most long jobs have, so that it can lose its work later as well as now. */
+    private boolean isNegligible(QueuedJob job) {
+        return 2 * count(it -> hasLongSeat(it) && it.allowedNanos > 8 * job.allowedNanos)
+                > count(RunningSlowJobs::hasLongSeat);
+    }
+
+    /** Any job may come to need a trial. So none starts while jobs of its kind that will soon end have those seats. */
     boolean mayStart(Flow.Key flow) {
-        if (flow.level() > 0) return !areTaken();
-        return seated.size() < 2 * limit()
-                || areTakenForLong()
-                || seated.stream().filter(job -> job.kind == flow.kind()).count() < threads;
+        if (shortOfMemory.getAsBoolean()) return flow.level() == 0 || seated.size() < threads;
+        if (flow.level() > 1) return hasSeatForLongJob();
+        if (flow.level() == 1) return count(job -> job.keepsSeat && !job.isLong()) < threads;
+        return onTrial < limit() || hasCrowd() || count(job -> job.kind == flow.kind() && !job.isLong()) < threads;
     }
 
     /** While memory is short only the oldest go on, or all might grow until none could finish. */

@@ -5,13 +5,13 @@ import java.util.concurrent.TimeUnit;
 /** What a search thread's job is for, which says how long somebody is willing to wait for it. What it costs is measured. */
 public enum SearchJobKind {
     /** A search of a few shards. */
-    ROUTED(50, 64, 100, 8),
+    ROUTED(100, 64, 100, 8),
     /** One node's part of a search of many shards. */
-    WIDE(250, 4, 25, 64),
+    WIDE(250, 8, 25, 64),
     /** A later step of a search. Refusing it would waste the earlier ones. */
-    FOLLOW_UP(50, 4_096, 100, 8);
+    FOLLOW_UP(100, 4_096, 100, 8);
 
-    /** The longest expected wait at which an overloaded queue takes one. */
+    /** The expected wait that is a {@link Congestion} of 1. */
     final long targetNanos;
     /** So many may wait for each thread in any case. A queue that short is slow because the node is cold or starved. */
     final int alwaysQueued;
@@ -29,5 +29,14 @@ public enum SearchJobKind {
 
     public static SearchJobKind ofSearch(boolean wide) {
         return wide ? WIDE : ROUTED;
+    }
+
+    /** The level of {@link Congestion} that such a wait is. */
+    public double levelOf(long waitNanos) {
+        return (double) waitNanos / (double) targetNanos;
+    }
+
+    public long waitNanosAt(double level) {
+        return (long) (level * (double) targetNanos);
     }
 }

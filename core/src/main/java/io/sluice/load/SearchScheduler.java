@@ -48,42 +48,38 @@ public final class SearchScheduler {
         this.threads = threads;
         this.nanos = nanos;
         HeavyCallers callers = new HeavyCallers();
-        this.line = new WaitingJobs(threads, callers, nanos.getAsLong());
         this.seats = new RunningSlowJobs(threads, callers, shortOfMemory);
+        this.line = new WaitingJobs(threads, callers, seats, nanos.getAsLong());
     }
 
     public int threads() {
         return threads;
     }
 
-    /** Whether some jobs are being refused. It takes no lock. */
-    public boolean sheds() {
-        return line.sheds();
+    public synchronized Congestion congestionFor(Caller caller) {
+        return line.waiting() == 0 ? Congestion.NONE : line.congestionFor(caller, nanos.getAsLong());
     }
 
-    /** Whether such a job would be taken now. A no counts as a refusal. */
-    public synchronized boolean admits(SearchJobKind kind, Caller caller) {
-        long now = nanos.getAsLong();
-        line.reviewIfDue(now);
-        return line.admits(line.firstFlowOf(kind, caller, now), caller, now);
+    /** For a search that was refused where it entered, and would have made about so many jobs. */
+    public synchronized void countRefusal(SearchJobKind kind, double jobs) {
+        line.countRefusal(kind, jobs);
     }
 
     /** The job gets a turn, now or later, or is refused. */
     public synchronized void add(QueuedJob job) {
         long now = nanos.getAsLong();
         line.reviewIfDue(now);
-        KindMeter meter = line.meterOf(job.kind);
-        job.allowedNanos = meter.slowNanos();
-        if (!enter(job, line.firstFlowOf(job.kind, job.caller, now), now)) return;
-        meter.onArrived();
-        meter.onTaken();
+        job.addedAtNanos = now;
+        job.allowedNanos = line.meterOf(job.kind).slowNanos();
+        enter(job, line.firstFlowOf(job.kind, job.caller, now), now);
     }
 
-    private boolean enter(QueuedJob job, Flow flow, long now) {
-        if (!line.admits(flow, job.caller, now)) {
+    private void enter(QueuedJob job, Flow flow, long now) {
+        if (!line.takes(job, flow, now)) {
+            line.countRefusal(job.kind, 1);
             job.state = QueuedJob.State.ENDED;
             job.onRefused(line.reasonFor(flow, now));
-            return false;
+            return;
         }
         job.flow = flow;
         flow.jobs++;
@@ -92,13 +88,12 @@ public final class SearchScheduler {
         if (!hasWaiting()) {
             if (running.size() < threads && job.level() == 0) {
                 giveTurn(job, now);
-                return true;
+                return;
             }
             forgive(now);
         }
         line.add(job, now);
         if (flow.fresh.size() == 1) rearrange(now);
-        return true;
     }
 
     /** Time that nobody else wanted counts against no flow. */
@@ -123,7 +118,7 @@ public final class SearchScheduler {
             job.flow().paused.remove(job);
             paused--;
         }
-        if (job.level() > 0) seats.remove(job);
+        if (job.level() > 0) seats.onEnded(job);
         job.state = QueuedJob.State.ENDED;
         job.flow().jobs--;
         line.meterOf(job.kind).onEnded(job.ranNanos);
@@ -170,6 +165,7 @@ public final class SearchScheduler {
         flow.clock = clockOf(flow) + (elapsed << flow.halvings());
         job.chargedUntilNanos = now;
         job.ranNanos += elapsed;
+        seats.onRan(job, elapsed);
         onWorked(elapsed);
     }
 
@@ -195,12 +191,11 @@ public final class SearchScheduler {
         job.flow().jobs--;
         job.flow = line.flowOf(job.kind, job.caller, job.level(), now);
         job.flow().jobs++;
-        if (job.doublings == 1) seats.add(job);
+        seats.onOutran(job);
         if (seats.mustLeave(job)) {
             seats.remove(job);
             running.remove(job);
             job.state = QueuedJob.State.STARTING_OVER;
-            job.startedOver = true;
             job.onEvicted();
         } else {
             pause(job);
@@ -216,11 +211,11 @@ public final class SearchScheduler {
     }
 
     private @Nullable QueuedJob nextOf(Flow flow) {
-        QueuedJob cheapest = null;
+        QueuedJob first = null;
         for (QueuedJob job : flow.paused) {
-            if ((cheapest == null || job.doublings < cheapest.doublings) && seats.mayGoOn(job)) cheapest = job;
+            if ((first == null || seats.goesBefore(job, first)) && seats.mayGoOn(job)) first = job;
         }
-        if (cheapest != null) return cheapest;
+        if (first != null) return first;
         return !flow.fresh.isEmpty() && seats.mayStart(flow.key) ? flow.fresh.getFirst() : null;
     }
 
@@ -244,7 +239,7 @@ public final class SearchScheduler {
                 paused--;
             } else {
                 line.remove(job, true, now);
-                if (job.level() > 0) seats.add(job);
+                if (job.level() > 0) seats.addForGood(job);
             }
             giveTurn(job, now);
         }

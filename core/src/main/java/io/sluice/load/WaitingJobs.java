@@ -10,20 +10,28 @@ import java.util.stream.Stream;
 final class WaitingJobs {
     private static final long PERIOD_NANOS = 125_000_000;
 
+    /** For each thread, whatever the wait. They take memory. */
+    private static final int MANY_JOBS = 1_024;
+
+    /** For each thread. Nobody expects a slow job soon, and each that came back would be tried as a quick one again. */
+    private static final int MOST_SLOW_JOBS = 64;
+
+    /** A long job that starts later has little left of a search's usual 30 s. */
+    private static final double LATEST_START_NANOS = 25e9;
+
     private final int threads;
     private final Map<Flow.Key, Flow> flows = new LinkedHashMap<>();
     private final HeavyCallers callers;
+    private final RunningSlowJobs seats;
     private final List<KindMeter> meters;
     private long reviewedAt;
     private double refusedNanos;
-    private volatile boolean sheds;
 
-    WaitingJobs(int threads, HeavyCallers callers, long now) {
+    WaitingJobs(int threads, HeavyCallers callers, RunningSlowJobs seats, long now) {
+        this.seats = seats;
         this.callers = callers;
         this.threads = threads;
-        this.meters = Stream.of(SearchJobKind.values())
-                .map(kind -> new KindMeter(kind, now))
-                .toList();
+        this.meters = Stream.of(SearchJobKind.values()).map(KindMeter::new).toList();
         this.reviewedAt = now;
     }
 
@@ -40,18 +48,13 @@ final class WaitingJobs {
         return refusedNanos;
     }
 
-    /** Whether any flow does. It needs no lock. */
-    boolean sheds() {
-        return sheds;
-    }
-
     Flow flowOf(SearchJobKind kind, Caller caller, int level, long now) {
         Flow common = flowOf(new Flow.Key(null, kind, level), now);
         Caller name = callers.nameOf(caller, now);
         if (name == null) return common;
         Flow own = flowOf(new Flow.Key(name, kind, level), now);
         // Dividing a short queue would spare nobody much, and hide its length from those who ask for a quote.
-        return level > 0 || !own.fresh.isEmpty() || own.sheds(now) || isHalfFull(common, now) ? own : common;
+        return level > 0 || !own.fresh.isEmpty() || isHalfFull(common, now) ? own : common;
     }
 
     private boolean isHalfFull(Flow flow, long now) {
@@ -80,43 +83,50 @@ final class WaitingJobs {
         return sharing * Math.min(meter.meanNanos(), (double) meter.slowNanos()) / threads;
     }
 
-    /** A no counts as a refusal. */
-    boolean admits(Flow flow, Caller caller, long now) {
-        if (flow.isFull() || overflows(flow, now)) flow.keepShedding(now);
-        else if (!sheds || !displacesTheOtherKind(flow, caller, now)) return true;
-        if (flow.key.level() == 0) meterOf(flow.key.kind()).onArrived();
-        countRefusal(flow);
-        return false;
+    Congestion congestionFor(Caller caller, long now) {
+        Flow routed = firstFlowOf(SearchJobKind.ROUTED, caller, now);
+        Flow wide = firstFlowOf(SearchJobKind.WIDE, caller, now);
+        double ofRouted = levelOf(routed, now);
+        double ofWide = levelOf(wide, now);
+        return new Congestion(ofRouted, ofWide, Congestion.Scope.of((ofRouted > ofWide ? routed : wide).key.caller()));
     }
 
-    private boolean overflows(Flow flow, long now) {
-        if (!flow.sheds(now)) return false;
+    private double levelOf(Flow flow, long now) {
+        if (flow.fresh.isEmpty()) return 0;
         SearchJobKind kind = flow.key.kind();
-        // Nobody expects a slow job soon, and each that came back would be tried as a quick one again.
-        boolean many = flow.key.level() == 0
-                ? meterOf(kind).waiting >= kind.alwaysQueued * threads
-                : flow.fresh.size() >= SearchJobKind.ROUTED.alwaysQueued * threads;
-        return many && flow.isLong(guessFor(flow), now);
+        double byWait = kind.levelOf(waitNanos(flow, now));
+        double byNumber = (double) meterOf(kind).waiting / (kind.alwaysQueued * threads);
+        return Math.max(Math.min(byWait, byNumber), (double) flow.fresh.size() / (MANY_JOBS * threads));
     }
 
-    private boolean displacesTheOtherKind(Flow flow, Caller caller, long now) {
-        SearchJobKind kind = flow.key.kind();
-        if (kind == SearchJobKind.FOLLOW_UP || flow.key.level() > 0) return false;
-        SearchJobKind otherKind = SearchJobKind.ofSearch(kind != SearchJobKind.WIDE);
-        Flow other = firstFlowOf(otherKind, caller, now);
-        // Only while the other has enough waiting to keep the threads busy.
-        return other.sheds(now) && isHalfFull(other, now) && meterOf(kind).displaces(meterOf(otherKind), threads, now);
+    /** Quick jobs are rationed where their searches enter. This only stops what gets past that. */
+    boolean takes(QueuedJob job, Flow flow, long now) {
+        if (flow.key.level() == 0) return levelOf(flow, now) < Congestion.LIMIT;
+        return flow.fresh.size() < MOST_SLOW_JOBS * threads && !startsTooLate(job, flow, now);
     }
 
-    private void countRefusal(Flow flow) {
-        KindMeter meter = meterOf(flow.key.kind());
+    /** For the last in its queue. */
+    private boolean startsTooLate(QueuedJob job, Flow flow, long now) {
+        if (!job.isLong() || flow.fresh.size() <= seats.limit()) return false;
+        // The other queues of long jobs move as fast as this one, until they are empty.
+        int ahead = 0;
+        for (Flow other : flows.values()) {
+            if (other.key.level() > 1) ahead += Math.min(other.fresh.size(), flow.fresh.size());
+        }
+        return (double) (now - job.addedAtNanos) + ahead * seats.stepNanos() > LATEST_START_NANOS;
+    }
+
+    void countRefusal(SearchJobKind kind, double jobs) {
+        KindMeter meter = meterOf(kind);
         meter.refused++;
-        refusedNanos += meter.meanNanos();
+        refusedNanos += jobs * meter.meanNanos();
     }
 
     String reasonFor(Flow flow, long now) {
-        return "too busy: " + flow.fresh.size() + " searches are ahead of this one, for about "
-                + waitNanos(flow, now) / 1_000_000 + " ms, and " + waiting() + " wait in all";
+        return flow.key.level() > 0
+                ? "too busy: this search is slow, and " + flow.fresh.size() + " other slow ones are ahead of it"
+                : "too busy: " + flow.fresh.size() + " searches are ahead of this one, for about "
+                        + waitNanos(flow, now) / 1_000_000 + " ms, and " + waiting() + " wait in all";
     }
 
     int waiting() {
@@ -142,27 +152,19 @@ final class WaitingJobs {
         job.flow().jobs--;
     }
 
-    /** Call it often. When a burst proves to be a gross overload, it refuses the oldest jobs, which would be answered far too late. */
+    /** Call it often. What a crowd of long jobs costs shows only as they run, so those that prove hopeless are refused then. */
     void reviewIfDue(long now) {
         if (now - reviewedAt < PERIOD_NANOS) return;
-        flows.values().removeIf(flow -> flow.isUnused(now));
-        boolean calm = true;
-        boolean anySheds = false;
-        for (Flow flow : flows.values()) {
-            boolean shedAlready = flow.sheds(now);
-            flow.review(guessFor(flow), now);
-            boolean swamped = !shedAlready && meterOf(flow.key.kind()).isSwamped();
-            while (swamped && overflows(flow, now)) {
-                QueuedJob oldest = flow.fresh.getFirst();
-                oldest.onRefused(reasonFor(flow, now));
-                remove(oldest, false, now);
-                countRefusal(flow);
-            }
-            anySheds |= flow.sheds(now);
-            calm &= flow.key.level() > 0 || !(flow.sheds(now) || flow.isLong(guessFor(flow), now));
-        }
-        for (KindMeter meter : meters) meter.endPeriod((double) (now - reviewedAt), calm);
-        sheds = anySheds;
         reviewedAt = now;
+        flows.values().removeIf(flow -> flow.isUnused(now));
+        for (Flow flow : flows.values()) {
+            flow.endPeriod();
+            while (!flow.fresh.isEmpty() && startsTooLate(flow.fresh.getLast(), flow, now)) {
+                QueuedJob newest = flow.fresh.getLast();
+                remove(newest, false, now);
+                newest.onRefused(reasonFor(flow, now));
+                countRefusal(newest.kind, 1);
+            }
+        }
     }
 }

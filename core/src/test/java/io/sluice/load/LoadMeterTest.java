@@ -61,7 +61,7 @@ class LoadMeterTest {
     @Test
     void aNodeThatTakesOfficeTurnsSearchesAwayWhileIdle() {
         meter.setDuty(Duty.TAKING_OFFICE);
-        assertThat(meter.expectedWait(false, Caller.NONE).nowNanos()).isGreaterThan(10 * ExpectedWait.NOTICEABLE_NANOS);
+        assertThat(meter.expectedWait(false, Caller.NONE).nowNanos()).isGreaterThan(2 * ExpectedWait.NOTICEABLE_NANOS);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.sluice.load;
 
+import io.sluice.id.ShardId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -9,12 +10,13 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** A {@link SearchScheduler} with two threads and its clients, in simulated time. */
+/** A {@link SearchScheduler} with two threads, its {@link Admission} and its clients, in simulated time. */
 final class QueueRig {
     static final long MILLI = 1_000_000;
     static final int THREADS = 2;
 
     private static final long STEP = MILLI / 20;
+    private static final ShardId SHARD = new ShardId("items", 0);
 
     /** Sends searches at random times, or one after another on each of its connections. */
     static final class Client {
@@ -57,8 +59,8 @@ final class QueueRig {
             return took.stream().mapToLong(nanos -> nanos).max().orElseThrow() / MILLI;
         }
 
-        long millis(int percentile) {
-            return took.stream().sorted().toList().get(took.size() * percentile / 100) / MILLI;
+        long millis(double percentile) {
+            return took.stream().sorted().toList().get((int) (took.size() * percentile / 100)) / MILLI;
         }
     }
 
@@ -114,7 +116,9 @@ final class QueueRig {
     int mostStarted;
     final SearchScheduler queue = new SearchScheduler(THREADS, () -> now, () -> shortOfMemory);
 
+    private final Admission admission = new Admission(() -> now);
     private final Random random = new Random(1);
+    private final Random lots = new Random(2);
     private final List<Client> clients = new ArrayList<>();
     private final List<Job> running = new ArrayList<>();
     private final Set<Job> started = new HashSet<>();
@@ -138,7 +142,9 @@ final class QueueRig {
         for (Client client : clients) {
             if (client.idleConnections > 0) client.idleConnections--;
             else if (random.nextDouble() >= client.perSecond * STEP / 1e9) continue;
-            queue.add(new Job(client));
+            Job job = new Job(client);
+            if (admits(job)) queue.add(job);
+            else job.onRefused("at the entrance");
         }
         if (now % SearchScheduler.TICK.toNanos() == 0) queue.tick();
         while (!evicted.isEmpty()) queue.startOver(evicted.remove());
@@ -154,6 +160,16 @@ final class QueueRig {
             job.client.took.add(now - job.sentAt);
             job.freeConnection();
             queue.end(job);
+            if (job.kind != SearchJobKind.FOLLOW_UP)
+                admission.onAnswered(
+                        job.kind, "node", () -> List.of(SHARD), job.caller, queue.congestionFor(job.caller));
         }
+    }
+
+    private boolean admits(Job job) {
+        double patience = Admission.patience(lots.nextDouble());
+        return job.kind == SearchJobKind.FOLLOW_UP
+                || admission.admitsAny(job.caller, patience)
+                || admission.admits(job.kind, List.of(SHARD), job.caller, patience);
     }
 }

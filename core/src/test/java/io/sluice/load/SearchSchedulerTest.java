@@ -24,11 +24,10 @@ class SearchSchedulerTest {
 
     @ParameterizedTest
     @ValueSource(doubles = {0.05, 0.3, 0.6, 0.9})
-    void threeTimesTooMuchLeavesEachKindItsPeakInGoodTime(double routedShare) {
+    void threeTimesTooMuchLeavesEachKindItsPeakInGoodTimeFromTheFirstSecond(double routedShare) {
         load(0.6, routedShare);
         rig.run(20);
         load(3, routedShare);
-        rig.run(3);
         rig.run(20);
         for (Client client : List.of(routed, wide))
             assertThat(client.answered() / 20.0).isGreaterThan(0.9 * client.perSecond / 3);
@@ -40,9 +39,22 @@ class SearchSchedulerTest {
         assertThat(routed.refused + wide.refused).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKindThatComesAsOftenAsUsualIsSparedTheOthersSurge(boolean routedSurge) {
+        load(0.6, 0.5);
+        rig.run(10);
+        Client surging = routedSurge ? routed : wide;
+        surging.perSecond *= 8;
+        rig.run(10);
+        Client other = routedSurge ? wide : routed;
+        assertThat(surging.refused).isPositive();
+        assertThat(other.refused).isLessThanOrEqualTo(other.answered() / 100);
+    }
+
     @Test
     void nothingIsRefusedOnABusyNodeOrInAShortBurst() {
-        for (double[] busyAndSeconds : new double[][] {{0.85, 30}, {0.6, 1}, {3, 0.7}, {0.6, 10}}) {
+        for (double[] busyAndSeconds : new double[][] {{0.85, 30}, {0.6, 1}, {3, 0.08}, {0.6, 10}}) {
             load(busyAndSeconds[0], 0.3);
             rig.run(busyAndSeconds[1]);
             assertThat(routed.refused + wide.refused).isZero();
@@ -63,25 +75,27 @@ class SearchSchedulerTest {
         assertThat(rig.mostStarted).isLessThan(30);
     }
 
-    /** A known issue: those that cannot start within a search's timeout should get a quick 429. */
     @Test
-    void aCrowdOfSlowSearchesIsLeftToTimeOut() {
+    void aCrowdOfSlowSearchesIsRefusedLongBeforeItWouldTimeOut() {
         Client crowd = rig.client(ROUTED, 4_000).crowdOf(130);
-        rig.run(30);
-        assertThat(crowd.refused).isZero();
-        assertThat(rig.queue.queued(ROUTED)).isGreaterThan(65);
+        rig.run(8);
+        assertThat(crowd.refused).isGreaterThan(65);
+        rig.run(22);
+        assertThat(rig.queue.queued(ROUTED)).isLessThan(15);
     }
 
-    /** A known issue: one that costs a little more than most is set aside with the slow ones, and should not share their fate. */
+    /** One that costs a little more than most is set aside with the slow ones, and must not share their fate. */
     @Test
-    void aFewOrdinarySearchesWaitAlongWithACrowdOfSlowOnes() {
+    void noOrdinarySearchWaitsAlongWithACrowdOfSlowOnes() {
         load(0.5, 0.3);
         rig.run(5);
         rig.client(ROUTED, 2_000).on(64);
         rig.run(3);
         rig.run(120);
-        assertThat(routed.refused + wide.refused).isBetween(1, (routed.answered() + wide.answered()) / 100);
-        assertThat(Math.max(routed.longestMillis(), wide.longestMillis())).isGreaterThan(5_000);
+        assertThat(routed.refused + wide.refused).isZero();
+        assertThat(Math.max(routed.longestMillis(), wide.longestMillis())).isLessThan(5_000);
+        assertThat(routed.millis(99)).isLessThan(25);
+        assertThat(wide.millis(99)).isLessThan(150);
     }
 
     @Test

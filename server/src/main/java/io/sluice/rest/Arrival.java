@@ -3,6 +3,7 @@ package io.sluice.rest;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.error.SluiceException;
 import io.sluice.http.Sockets;
+import io.sluice.load.Admission;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Moment;
@@ -10,6 +11,7 @@ import io.sluice.write.route.RequestAge;
 import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,8 @@ public final class Arrival {
     private final ArrivalTrace trace;
     private final long longestWaitMillis;
     private final CompletableFuture<Void> lastCall = new CompletableFuture<>();
+    private final double patience =
+            Admission.patience(ThreadLocalRandom.current().nextDouble());
 
     /** Since its last byte reached this machine, at most. */
     private volatile LongSupplier spentMillis = this::sinceReadMillis;
@@ -47,6 +51,11 @@ public final class Arrival {
 
     static Arrival prompt() {
         return new Arrival(ArrivalTrace.NONE);
+    }
+
+    /** See {@link Admission}. All searches of one request share it, so that a page gets all its parts or none. */
+    public double patience() {
+        return patience;
     }
 
     /** Its last byte has been read. Its time runs from then, since a large body may take minutes to come. */

@@ -6,7 +6,9 @@ import io.sluice.error.SluiceException;
 import io.sluice.failure.Errors;
 import io.sluice.http.VertxInternals;
 import io.sluice.json.JsonSize;
+import io.sluice.load.Admission;
 import io.sluice.load.Caller;
+import io.sluice.load.LoopBacklog;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.metrics.RequestMetrics;
@@ -50,8 +52,10 @@ final class Exchange {
     private static final int REQUEST_BYTES = 16 << 10;
 
     /** Made once, since in an overload most of a node's answers are this. */
-    private static final RestResponse TOO_BUSY = Presentation.PLAIN.render(
-            SluiceException.rejected("too busy: this node has more searches than it can take"));
+    private static final RestResponse TOO_BUSY = Presentation.PLAIN.render(Admission.refusal());
+
+    /** In seconds. Queues change sooner than that, and the header has no smaller unit. */
+    private static final CharSequence RETRY_AFTER = HttpHeaders.createOptimized("1");
 
     /** What all exchanges of one server share. With no authenticator, everybody is an admin. */
     record Services(
@@ -139,7 +143,9 @@ final class Exchange {
             RequestChecks.requireRole(route, user);
             checks.checkParameters(route, head);
             head.params().putAll(found.variables());
-            if (route.hasRoom() != null && !(backlog.admits() && route.hasRoom().test(head))) {
+            if (route.hasRoom() != null
+                    && (backlog.levelForClient() > arrival.patience()
+                            || !route.hasRoom().test(head))) {
                 answer(TOO_BUSY);
                 return;
             }
@@ -339,6 +345,7 @@ final class Exchange {
         response.putHeader(HttpHeaders.CONTENT_TYPE, answer.contentType());
         String opaqueId = http.getHeader(OPAQUE_ID);
         if (opaqueId != null) response.putHeader(OPAQUE_ID, opaqueId);
+        if (answer.status() == 429) response.putHeader(HttpHeaders.RETRY_AFTER, RETRY_AFTER);
         if (answer.status() == 401) response.putHeader("WWW-Authenticate", "Basic realm=\"Sluice\", charset=\"UTF-8\"");
         if (http.method().name().equals("HEAD"))
             response.putHeader(HttpHeaders.CONTENT_LENGTH, String.valueOf(answer.body().length));

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.sluice.http.VertxInternals;
+import io.sluice.load.LoopBacklog;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.memory.MemoryLedger;
@@ -228,7 +229,7 @@ public final class RestServer implements AutoCloseable {
 
     private Future<?> listen(Context context, HttpServerOptions options, SocketAddress address) {
         Executor loop = task -> context.runOnContext(_ -> task.run());
-        LoopBacklog backlog = new LoopBacklog(loop, System::nanoTime);
+        LoopBacklog backlog = LoopBacklog.watchThisThread(loop);
         LoopStalls loopStalls = new LoopStalls(Scheduler.system(), loop, BootClock::millis);
         SocketSweeps.Loop swept = services.sweeps().add(task -> Exchange.afterNextPoll(context, task));
         HttpServer server = context.owner()

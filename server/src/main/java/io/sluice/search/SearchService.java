@@ -6,9 +6,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterView;
 import io.sluice.index.LocalCopies;
-import io.sluice.load.Caller;
+import io.sluice.load.Admission;
 import io.sluice.load.LoadMeter;
-import io.sluice.load.SearchJobKind;
+import io.sluice.load.LoopBacklog;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryLedger;
@@ -20,13 +20,11 @@ import io.sluice.search.gather.Gatherer;
 import io.sluice.search.gather.Peers;
 import io.sluice.search.gather.Relay;
 import io.sluice.search.gather.RemoteSearcher;
-import io.sluice.search.gather.ResolvedSearch;
 import io.sluice.search.insight.CostRanking;
 import io.sluice.search.insight.SchedulerMetrics;
 import io.sluice.search.insight.SearchCounts;
 import io.sluice.search.message.NodeQuery;
 import io.sluice.search.message.SearchBodies;
-import io.sluice.search.message.ShardRef;
 import io.sluice.search.serve.CallAccounting;
 import io.sluice.search.serve.LocalSearcher;
 import io.sluice.search.serve.SearchThreads;
@@ -34,7 +32,6 @@ import io.sluice.search.view.FixedViews;
 import io.sluice.search.view.OrphanedLeases;
 import io.sluice.transport.Transport;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -53,7 +50,6 @@ public final class SearchService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SearchService.class);
     private static final Duration SWEEP = Duration.ofMillis(250);
 
-    private final LocalCopies copies;
     private final SearchThreads threads;
     private final LoadMeter load;
 
@@ -80,7 +76,6 @@ public final class SearchService implements AutoCloseable {
             MeterRegistry meters,
             MemoryLedger memory) {
         MemoryBudget budget = memory.requests();
-        this.copies = copies;
         this.threads = new SearchThreads(Runtime.getRuntime().availableProcessors(), budget);
         this.load = new LoadMeter(threads.queue(), System::nanoTime);
         this.bodies = new SearchBodies(memory);
@@ -94,7 +89,7 @@ public final class SearchService implements AutoCloseable {
         this.schemas = schemas;
         this.answers = new Answers(new Gatherer(chooser, peers, catalog), catalog, schemas, threads);
         this.fixedViews = new FixedViews(cluster, transport, answers, peers, catalog, schemas, memory);
-        RemoteSearcher.offer(callReceiver, transport, bodies);
+        RemoteSearcher.offer(callReceiver, transport, bodies, LoopBacklog::onCallOnThisThread);
         new Relay(chooser, peers, bodies, budget).offer(transport);
         repeat(peers::pingSilentNodes);
         repeat(fixedViews::closeExpired);
@@ -132,16 +127,8 @@ public final class SearchService implements AutoCloseable {
         }
     }
 
-    /** Whether this node refuses some searches for want of processors. It is cheap to ask. */
-    public boolean sheds() {
-        return threads.queue().sheds();
-    }
-
-    /** False if this node would refuse its own part of such a search. Its queue is that long only when other copies' are too. */
-    public boolean admits(List<ShardRef> shards, Caller caller) {
-        return shards.stream().allMatch(shard -> copies.freshness(shard.id()) == null)
-                || threads.queue()
-                        .admits(SearchJobKind.ofSearch(shards.size() > ResolvedSearch.MAX_NARROW_SHARDS), caller);
+    public Admission admission() {
+        return peers.admission();
     }
 
     /** See {@link Peers#callsOthers}. */

@@ -170,7 +170,10 @@ public final class SaleDay {
         crowd.send("recovery", usual, STEP, null);
         SteadyPeriod during =
                 crowd.send("overload", usual.times(3 * carried / usual.searches(), 1), options.duration, null);
-        steps.stream().filter(step -> answers(step, 99)).reduce((_, later) -> later).ifPresent(step -> show("most carried", step));
+        steps.stream()
+                .filter(step -> answers(step, 99))
+                .reduce((_, later) -> later)
+                .ifPresent(step -> show("most carried", step));
         show("overload", during);
         if (!keptUp(steps.getLast()) || !keptUp(during))
             card.note("The generator fell behind in the overload, so that row measures it too. Raise --listings");
@@ -224,7 +227,8 @@ public final class SaleDay {
 
     private void requireTimelyAnswers(String row, SteadyPeriod period) {
         for (Reach reach : Reach.values())
-            card.atLeast(row, reach.label + " within 500 ms, %", reach.percentAnsweredWithin(500, period.results()), 99.9);
+            card.atLeast(
+                    row, reach.label + " within 500 ms, %", reach.percentAnsweredWithin(500, period.results()), 99.9);
     }
 
     private List<SteadyPeriod> whileStarting(String name, List<String> nodes, SaleDemand demand) throws Exception {

@@ -38,7 +38,9 @@ public record SteadyPeriod(
         }
 
         double percentAnsweredWithin(long millis, Results results) {
-            return percentAnswered(results) * results.histogram(timing).getPercentileAtOrBelowValue(1_000 * millis) / 100;
+            return percentAnswered(results)
+                    * results.histogram(timing).getPercentileAtOrBelowValue(1_000 * millis)
+                    / 100;
         }
 
         double goodput(Results results) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
+import io.sluice.load.Admission;
 import io.sluice.rest.RestRequest;
 import io.sluice.search.message.SearchBody;
 import java.nio.charset.StandardCharsets;
@@ -54,6 +55,7 @@ final class MultiSearchLines {
     }
 
     private static CompletableFuture<RetriedSearch> search(Searches searches, SearchParameters parameters) {
+        if (!searches.hasRoomFor(parameters.request())) return CompletableFuture.failedFuture(Admission.refusal());
         SearchBody body;
         try {
             body = searches.body(parameters, false);

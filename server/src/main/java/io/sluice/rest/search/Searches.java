@@ -11,6 +11,8 @@ import io.sluice.indices.IndexExpression;
 import io.sluice.indices.IndexResolver;
 import io.sluice.indices.IndexTarget;
 import io.sluice.json.JsonSize;
+import io.sluice.load.Admission;
+import io.sluice.load.SearchJobKind;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.OptionalLimit;
 import io.sluice.memory.MemoryClaim;
@@ -63,18 +65,29 @@ record Searches(
     /** A collector reserves room for its whole window at once, so no index setting may go past this. */
     private static final int LARGEST_WINDOW = 1_000_000;
 
-    /** For a request whose body has not been read. */
+    /** For a request whose body has not been read. With no index in its path, it may be for any point in time. */
     boolean hasRoomFor(RestRequest head) {
-        if (!service.sheds() || !head.has("index")) return true;
+        Admission admission = service.admission();
+        if (admission.admitsAny(head.caller(), head.arrival().patience()) || !head.has("index")) return true;
         try {
             Preference preference = Preference.parse(head.param("preference"));
             IndexExpression indices = IndexParams.of(head);
-            if (CatalogScanThreads.isNeededFor(indices, resolver.cached())) return true;
-            List<IndexTarget> targets = indices.targets(resolver.cached());
-            return !preference.nodes().isEmpty()
-                    || service.admits(
-                            shards(targets, IndexTarget::unfiltered, head.routingKeys(), preference, Token.EMPTY),
-                            head.caller());
+            if (!preference.usesReplicas() || CatalogScanThreads.isNeededFor(indices, resolver.cached())) return true;
+            List<ShardRef> shards = shards(
+                    indices.targets(resolver.cached()),
+                    IndexTarget::unfiltered,
+                    head.routingKeys(),
+                    preference,
+                    Token.EMPTY);
+            boolean wide = shards.size() > ResolvedSearch.MAX_NARROW_SHARDS;
+            List<ShardId> ids = shards.stream().map(ShardRef::id).toList();
+            if (admission.admits(
+                    SearchJobKind.ofSearch(wide),
+                    ids,
+                    head.caller(),
+                    head.arrival().patience())) return true;
+            service.load().onRefused(wide, shards.size());
+            return false;
         } catch (SluiceException _) {
             // Reading the request will say what is wrong with it.
             return true;

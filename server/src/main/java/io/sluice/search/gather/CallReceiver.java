@@ -1,6 +1,7 @@
 package io.sluice.search.gather;
 
 import io.sluice.capacity.Cancellable;
+import io.sluice.load.Congestion;
 import io.sluice.load.ExpectedWait;
 import io.sluice.load.LoadMeter;
 import io.sluice.search.message.NodeFetch;
@@ -35,13 +36,19 @@ public final class CallReceiver implements SearchHost {
         ExpectedWait expectedWait =
                 load.expectedWait(query.task().wide(), query.task().caller());
         if (expectedWait.nowNanos() > longestWaitNanos)
-            return CompletableFuture.completedFuture(new Reply(expectedWait, null));
+            return CompletableFuture.completedFuture(new Reply(expectedWait, null, Congestion.NONE));
         for (ShardRef shard : query.shards())
             load.onSearched(shard.id(), CALL_NANOS / query.shards().size());
         long startNanos = System.nanoTime();
         return Cancellable.map(copies.query(query), answer -> {
             if (!query.namesDocuments()) listener.accept(query, System.nanoTime() - startNanos);
-            return new Reply(expectedWait, answer);
+            return new Reply(
+                    expectedWait,
+                    answer,
+                    load.congestion(
+                            query.task().wide(),
+                            query.task().caller(),
+                            query.shards().size()));
         });
     }
 

@@ -34,11 +34,11 @@ public final class CopyChooser {
      */
     private static final long RESERVE_WAIT_NANOS = ExpectedWait.NOTICEABLE_NANOS;
 
-    /** Counted against a node that says it is slow. It is asked only once the others are about to refuse, so no capacity is lost. */
+    /** Counted against a node that says it is slow. It is asked only once the others are overloaded. */
     private static final long SLOW_NODE_WAIT_NANOS = 20 * ExpectedWait.NOTICEABLE_NANOS;
 
     /** Counted against a copy that is still warming up. It is slow, but better than a refusal by the others. */
-    private static final long COLD_COPY_WAIT_NANOS = 5 * ExpectedWait.NOTICEABLE_NANOS;
+    private static final long COLD_COPY_WAIT_NANOS = 3 * ExpectedWait.NOTICEABLE_NANOS;
 
     private final ClusterView cluster;
     private final LocalCopies copies;

@@ -4,6 +4,7 @@ import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.CatalogService;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.load.Congestion;
 import io.sluice.runtime.Moment;
 import io.sluice.runtime.Trace;
 import io.sluice.search.hit.Candidates;
@@ -24,8 +25,6 @@ import java.util.function.Consumer;
 
 /** Runs searches across the cluster. Any thread may call it, and no call blocks. */
 public final class Gatherer {
-    private static final int MAX_UNDER_WAY = 16_384;
-
     /** How long a search waits for a shard that has no copy ready, since the layout reaches nodes at different times. */
     private static final long PATIENCE_NANOS = 2_000_000_000;
 
@@ -37,7 +36,6 @@ public final class Gatherer {
     private final CopyChooser chooser;
     private final Peers peers;
     private final CatalogService catalog;
-    private final AtomicInteger underWay = new AtomicInteger();
 
     public Gatherer(CopyChooser chooser, Peers peers, CatalogService catalog) {
         this.chooser = chooser;
@@ -47,14 +45,9 @@ public final class Gatherer {
 
     /** Cancelling the future stops the work on every node. */
     public CompletableFuture<Gathered> gather(ResolvedSearch search) {
-        if (underWay.get() >= MAX_UNDER_WAY)
-            return CompletableFuture.failedFuture(
-                    SluiceException.rejected("this node has " + MAX_UNDER_WAY + " searches under way"));
         if (!search.timeLeft().isPositive())
             return CompletableFuture.completedFuture(search).thenApply(Gatherer::unasked);
         Run run = new Run(search);
-        underWay.incrementAndGet();
-        run.result.whenComplete((_, _) -> underWay.decrementAndGet());
         run.query();
         return run.result;
     }
@@ -77,7 +70,7 @@ public final class Gatherer {
         boolean timedOut = false;
         for (PartialResult part : parts) {
             switch (part) {
-                case PartialResult.Answered(Peer peer, NodeAnswer answer, Moment sent) -> {
+                case PartialResult.Answered(Peer peer, NodeAnswer answer, Moment sent, Congestion _) -> {
                     matches.add(answer.nodeResult().matches());
                     if (answer.nodeResult().aggregations().length > 0)
                         aggregations.add(answer.nodeResult().aggregations());

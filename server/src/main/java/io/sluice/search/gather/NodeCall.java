@@ -3,7 +3,9 @@ package io.sluice.search.gather;
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.load.Congestion;
 import io.sluice.load.ExpectedWait;
+import io.sluice.load.SearchJobKind;
 import io.sluice.runtime.Moment;
 import io.sluice.runtime.Trace;
 import io.sluice.search.gather.FanOut.Purpose;
@@ -39,6 +41,9 @@ final class NodeCall implements Peers.Listener {
     /** The parts that other nodes have given must still be fresh when a search gives up on a silent one. */
     private static final long PARTIAL_PATIENCE_NANOS = 3_000_000_000L;
 
+    /** A node's queue counts as its shards' only up to this many times the wait that the call would have accepted. */
+    private static final int TRUSTED_GROWTH = 8;
+
     private final FanOut fanOut;
     private final ResolvedSearch search;
     private final Peers peers;
@@ -72,8 +77,18 @@ final class NodeCall implements Peers.Listener {
     void add(Target target, Choice choice) {
         targets.add(target);
         tier = Math.max(tier, choice.tier());
-        longestWaitNanos = Math.max(longestWaitNanos, choice.longestWaitNanos());
+        longestWaitNanos = Math.max(longestWaitNanos, Math.max(choice.longestWaitNanos(), usualWaitNanos(target)));
         patient |= target.patient();
+    }
+
+    /** Every copy of a full shard has a queue, so a search that went looking for a short one would only cost messages. */
+    private long usualWaitNanos(Target target) {
+        return peers.admission()
+                .usualWaitNanos(kind(), target.shard().id(), search.task().caller());
+    }
+
+    private SearchJobKind kind() {
+        return SearchJobKind.ofSearch(search.task().wide());
     }
 
     CompletableFuture<List<PartialResult>> start(Round round) {
@@ -112,7 +127,14 @@ final class NodeCall implements Peers.Listener {
         if (!patient) peers.onSearchTook(search.task().wide(), now - sentNanos);
         pace.answered(now - sentNanos);
         if (search.task().wide()) Trace.CALL.tookNanos(now - sentNanos, peer.name);
-        answered(reply.answer(), query);
+        Congestion congestion = ofShards(reply.congestion());
+        peers.onCongestion(peer.name, targets.stream().map(Target::shard), search, congestion);
+        answered(reply.answer(), congestion, query);
+    }
+
+    /** A node that stood still after it took the call has a long queue, though the other copies have none. */
+    private Congestion ofShards(Congestion ofNode) {
+        return ofNode.atMost(TRUSTED_GROWTH * kind().levelOf(longestWaitNanos()));
     }
 
     /** For a node that gives no quote, since another has answered in its place. */
@@ -122,7 +144,7 @@ final class NodeCall implements Peers.Listener {
         peer.expectWait(search.task().wide(), Math.max(before + ExpectedWait.NOTICEABLE_NANOS, now - sentNanos), now);
     }
 
-    private void answered(NodeAnswer answer, NodeQuery query) {
+    private void answered(NodeAnswer answer, Congestion congestion, NodeQuery query) {
         try {
             search.memory().add(answer.nodeResult().memoryBytes());
         } catch (SluiceException noRoom) {
@@ -139,7 +161,7 @@ final class NodeCall implements Peers.Listener {
             refusals.put(served.rank(), Refusal.stale(served.rank(), served.checkpoint(), age, limit));
             usable = false;
         }
-        PartialResult.Answered part = new PartialResult.Answered(peer, answer, sent);
+        PartialResult.Answered part = new PartialResult.Answered(peer, answer, sent, congestion);
         if (usable) fanOut.onAnswered(part, query);
         List<PartialResult> own = usable ? List.of(part) : List.of();
         if (refusals.isEmpty()) {

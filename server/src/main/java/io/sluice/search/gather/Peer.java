@@ -13,17 +13,23 @@ final class Peer {
     private static final long REFUSAL_MEMORY_NANOS = 500_000_000;
 
     /** Among hundreds of nodes, a gatherer calls each only every few seconds. */
-    private static final double WIDE_MEMORY_NANOS = 10e9;
+    private static final double LONG_MEMORY_NANOS = 10e9;
 
     /** A replica that remembers a long wait elsewhere lets its own queue grow, and makes no call that would correct it. */
-    private static final double NARROW_MEMORY_NANOS = 1e9;
+    private static final double SHORT_MEMORY_NANOS = 1e9;
+
+    /** So much of a wide search's wait may come from a slow host or a large shard, which last. More comes from an event. */
+    private static final long LASTING_WIDE_NANOS = 20_000_000;
 
     /** It fades, or a node that was slow once would never be tried again. */
     private record Wait(long nanos, long asOf) {
-        long at(long now, double memoryNanos) {
-            return nanos == 0
-                    ? 0
-                    : (long) ((double) nanos * Math.exp(Math.min(0, (double) (asOf - now)) / memoryNanos));
+        long at(long now, long mostLastingNanos) {
+            long lasting = Math.min(nanos, mostLastingNanos);
+            return faded(lasting, now, LONG_MEMORY_NANOS) + faded(nanos - lasting, now, SHORT_MEMORY_NANOS);
+        }
+
+        private long faded(long part, long now, double memoryNanos) {
+            return part == 0 ? 0 : (long) ((double) part * Math.exp(Math.min(0, (double) (asOf - now)) / memoryNanos));
         }
     }
 
@@ -45,7 +51,7 @@ final class Peer {
     }
 
     long waitNanos(boolean wide, long now) {
-        return wide ? wideWait.at(now, WIDE_MEMORY_NANOS) : narrowWait.at(now, NARROW_MEMORY_NANOS);
+        return wide ? wideWait.at(now, LASTING_WIDE_NANOS) : narrowWait.at(now, 0);
     }
 
     void expectWait(boolean wide, long nanos, long now) {

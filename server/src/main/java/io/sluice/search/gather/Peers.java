@@ -5,8 +5,13 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.sluice.cluster.ClusterView;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.load.Admission;
+import io.sluice.load.Congestion;
+import io.sluice.load.SearchJobKind;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
+import io.sluice.search.message.SearchContext;
+import io.sluice.search.message.ShardRef;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
 import java.time.Duration;
@@ -16,6 +21,7 @@ import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /** Every node that this one searches on, itself included, and the calls under way to them. Any thread may call it. */
 public final class Peers {
@@ -55,6 +61,7 @@ public final class Peers {
     private final Counter extraCalls;
     private final Counter relayCalls;
     private final ConcurrentMap<String, Peer> others = new ConcurrentHashMap<>();
+    private final Admission admission;
     private final RetryBudget budget = new RetryBudget();
     private final AtomicLong callsBegun = new AtomicLong();
 
@@ -79,6 +86,7 @@ public final class Peers {
             MeterRegistry meters) {
         this.nanos = nanos;
         this.clock = clock;
+        this.admission = new Admission(nanos);
         this.calledOtherAt = nanos.getAsLong() - LATELY_NANOS;
         this.ticker = new Ticker(nextTick, this::checkCalls, () -> !calls.isEmpty());
         this.extraCalls = meters.counter("sluice.search.extra.calls");
@@ -124,6 +132,23 @@ public final class Peers {
 
     public void release(String node, String leaseId) {
         get(node).host.release(leaseId);
+    }
+
+    /** It learns from the answers to this node's calls. */
+    public Admission admission() {
+        return admission;
+    }
+
+    /** A search that is tied to some copies says nothing of the others. */
+    void onCongestion(String node, Stream<ShardRef> shards, ResolvedSearch search, Congestion congestion) {
+        SearchContext task = search.task();
+        if (!search.preference().usesReplicas() || task.lease() != null) return;
+        admission.onAnswered(
+                SearchJobKind.ofSearch(task.wide()),
+                node,
+                () -> shards.map(ShardRef::id).toList(),
+                task.caller(),
+                congestion);
     }
 
     /** See {@link RetryBudget#take}. */

@@ -81,6 +81,11 @@ public record Preference(Set<Integer> shards, Kind kind, List<String> nodes, Str
         return kind == Kind.ONLY_NODES || kind == Kind.ONLY_LOCAL;
     }
 
+    /** Whether it spreads its searches over the replicas. */
+    public boolean usesReplicas() {
+        return letsPrimaryStandIn() || kind == Kind.REPLICA || kind == Kind.STICKY;
+    }
+
     /** A lower tier is tried first. */
     int tier(String node, boolean primary, boolean local) {
         int replicasFirst = primary ? 2 : 1;

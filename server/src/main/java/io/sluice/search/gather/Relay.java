@@ -3,6 +3,7 @@ package io.sluice.search.gather;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.capacity.Cancellable;
+import io.sluice.load.Congestion;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.search.hit.Matches;
@@ -26,7 +27,7 @@ public final class Relay {
     static final Transport.Action ACTION = new Transport.Action("search/relay", Transport.Lane.SEARCH);
 
     /** @param answer its ages count from the request's arrival at the relay */
-    record Passed(String node, NodeAnswer answer) {}
+    record Passed(String node, NodeAnswer answer, Congestion congestion) {}
 
     private final CopyChooser chooser;
     private final Peers peers;
@@ -50,7 +51,18 @@ public final class Relay {
 
     /** It leaves out the shards for which no copy was ready. */
     static List<Passed> decode(byte[] reply) {
-        return Decoder.message(reply).list(in -> new Passed(in.string(), NodeAnswer.readFrom(in)));
+        Decoder message = Decoder.message(reply);
+        List<Passed> all = message.list(in -> new Passed(in.string(), NodeAnswer.readFrom(in), Congestion.NONE));
+        return all.stream()
+                .map(passed -> new Passed(passed.node(), passed.answer(), Congestion.readFrom(message)))
+                .toList();
+    }
+
+    private static byte[] encode(List<Passed> all) {
+        Encoder message =
+                Encoder.message().list(all, (passed, out) -> passed.answer().writeTo(out.string(passed.node())));
+        all.forEach(passed -> passed.congestion().writeTo(message));
+        return message.toBytes();
     }
 
     private CompletableFuture<byte[]> relay(Decoder request) {
@@ -62,13 +74,7 @@ public final class Relay {
                 asked.task(), asked.shards(), Preference.DEFAULT, false, timeLeft, peers.moment(), memory);
         FanOut fanOut = new FanOut(
                 search, chooser, peers, arrivedNanos + timeLeft.toNanos(), CallWording.relayed(search, asked));
-        return memory.closeAfter(Cancellable.map(
-                fanOut.run(),
-                parts -> Encoder.message()
-                        .list(
-                                pass(parts, search, arrivedNanos),
-                                (passed, out) -> passed.answer().writeTo(out.string(passed.node())))
-                        .toBytes()));
+        return memory.closeAfter(Cancellable.map(fanOut.run(), parts -> encode(pass(parts, search, arrivedNanos))));
     }
 
     /** The first answer carries the matches of all. */
@@ -93,7 +99,7 @@ public final class Relay {
             NodeResult nodeResult = new NodeResult(
                     passed.isEmpty() ? best : Matches.NONE,
                     part.answer().nodeResult().aggregations());
-            passed.add(new Passed(part.peer().name, new NodeAnswer(served, List.of(), nodeResult)));
+            passed.add(new Passed(part.peer().name, new NodeAnswer(served, List.of(), nodeResult), part.congestion()));
         }
         return passed;
     }

@@ -63,7 +63,14 @@ final class RelayCall implements Peers.Listener {
         List<PartialResult.Answered> answered = new ArrayList<>();
         for (Relay.Passed passed : Relay.decode(reply)) {
             search.memory().add(passed.answer().nodeResult().memoryBytes());
-            answered.add(new PartialResult.Answered(peers.get(passed.node()), passed.answer(), sent));
+            answered.add(
+                    new PartialResult.Answered(peers.get(passed.node()), passed.answer(), sent, passed.congestion()));
+            peers.onCongestion(
+                    passed.node(),
+                    passed.answer().served().stream()
+                            .map(served -> search.shards().get(served.rank())),
+                    search,
+                    passed.congestion());
         }
         return answered;
     }

@@ -3,7 +3,9 @@ package io.sluice.search.gather;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.capacity.Cancellable;
+import io.sluice.load.Congestion;
 import io.sluice.load.ExpectedWait;
+import io.sluice.load.LoopBacklog;
 import io.sluice.search.message.NodeAnswer;
 import io.sluice.search.message.NodeFetch;
 import io.sluice.search.message.NodeQuery;
@@ -12,6 +14,7 @@ import io.sluice.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Another node's copies, over the transport. */
 public final class RemoteSearcher implements SearchHost {
@@ -32,13 +35,19 @@ public final class RemoteSearcher implements SearchHost {
         this.node = node;
     }
 
-    /** Lets other nodes reach this node's copies. */
-    public static void offer(CallReceiver local, Transport transport, SearchBodies bodies) {
+    /**
+     * Lets other nodes reach this node's copies.
+     *
+     * @param ofLoop the {@link LoopBacklog} of the thread that takes a call
+     */
+    public static void offer(
+            CallReceiver local, Transport transport, SearchBodies bodies, Supplier<LoopBacklog.Standing> ofLoop) {
         transport.register(NodeQuery.ACTION, (_, request) -> {
             Decoder in = new Decoder(request);
             long longestWaitNanos = in.number();
+            LoopBacklog.Standing loop = ofLoop.get();
             return Cancellable.map(
-                    local.query(NodeQuery.decode(in.bytes(), bodies), longestWaitNanos), RemoteSearcher::encode);
+                    local.query(NodeQuery.decode(in.bytes(), bodies), longestWaitNanos), reply -> encode(reply, loop));
         });
         transport.register(
                 NodeFetch.ACTION,
@@ -61,17 +70,19 @@ public final class RemoteSearcher implements SearchHost {
         return Cancellable.map(transport.call(node, NodeQuery.ACTION, request, TIMEOUT), RemoteSearcher::decode);
     }
 
-    private static byte[] encode(Reply reply) {
-        return Encoder.message()
+    /** Only a call from another node waits for the network thread. */
+    private static byte[] encode(Reply reply, LoopBacklog.Standing loop) {
+        Encoder out = Encoder.message()
                 .number(reply.expectedWait().nowNanos())
-                .number(reply.expectedWait().usualNanos())
-                .optional(reply.answer(), NodeAnswer::writeTo)
-                .toBytes();
+                .number(reply.expectedWait().usualNanos() + loop.waitNanos())
+                .optional(reply.answer(), NodeAnswer::writeTo);
+        return reply.congestion().withCommon(loop.level()).writeTo(out).toBytes();
     }
 
     private static Reply decode(byte[] reply) {
         Decoder in = Decoder.message(reply);
-        return new Reply(new ExpectedWait(in.number(), in.number()), in.optional(NodeAnswer::readFrom));
+        return new Reply(
+                new ExpectedWait(in.number(), in.number()), in.optional(NodeAnswer::readFrom), Congestion.readFrom(in));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.sluice.search.gather;
 
+import io.sluice.load.Congestion;
 import io.sluice.load.ExpectedWait;
 import io.sluice.search.message.NodeAnswer;
 import io.sluice.search.message.NodeFetch;
@@ -12,8 +13,14 @@ import org.jspecify.annotations.Nullable;
 interface SearchHost {
     long ANY_WAIT = Long.MAX_VALUE;
 
-    /** It has no answer if the node declined, and did nothing. */
-    record Reply(ExpectedWait expectedWait, @Nullable NodeAnswer answer) {}
+    /**
+     * What a node says to a call.
+     *
+     * @param expectedWait as of the call's arrival
+     * @param answer null if the node declined, and did nothing
+     * @param congestion as of the answer
+     */
+    record Reply(ExpectedWait expectedWait, @Nullable NodeAnswer answer, Congestion congestion) {}
 
     /** The node declines if it expects the search to wait longer than that. Only it knows its queue of this instant. */
     CompletableFuture<Reply> query(NodeQuery query, long longestWaitNanos);

@@ -168,7 +168,8 @@ public final class LagWatch {
         double elapsed = (double) (now - tripEndedAtNanos);
         double weight = 1 - Math.exp(-elapsed / SECOND);
         long busyNanos = vitals.busyNanos();
-        busyShare += weight * ((double) (busyNanos - busyNanosBefore) / elapsed - busyShare);
+        double shareSinceLastTrip = (double) (busyNanos - busyNanosBefore) / elapsed;
+        busyShare += weight * (shareSinceLastTrip - busyShare);
         busyNanosBefore = busyNanos;
         tripEndedAtNanos = now;
         long before = usualNanos;
@@ -176,7 +177,8 @@ public final class LagWatch {
 
         long theirs = groupPeers.usualNanos(now);
         long late = LatenessScore.lateness(took, theirs);
-        boolean counts = theirs != GroupPeers.UNMEASURED && busyShare < BUSY_SHARE;
+        // As an overload begins, the means are still those of before: its own share, and its mates' trips.
+        boolean counts = theirs != GroupPeers.UNMEASURED && Math.max(busyShare, shareSinceLastTrip) < BUSY_SHARE;
         lateness.add(counts ? late : 0, now);
         // Its group may be able to spare it only later, after a trip that was quick.
         if (counts && late > 0) {

@@ -85,7 +85,7 @@ class CopyChooserTest implements LocalCopies {
     void aCopyThatIsStillWarmingTakesWhatTheLastWarmOneIsAboutToRefuse() {
         layout.shards().put(shard.id(), new Layout.Assignment("primary", 0, false, List.of("other"), List.of("other")));
         assertThat(draws()).containsOnly("primary");
-        assertThat(choice("", 0).longestWaitNanos()).isEqualTo(110 * MILLI);
+        assertThat(choice("", 0).longestWaitNanos()).isEqualTo(70 * MILLI);
         decline("primary", 120);
         assertThat(chosen("")).isEqualTo("other");
         peers.get("other").refused(shard.id(), now);

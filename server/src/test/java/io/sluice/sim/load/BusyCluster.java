@@ -44,16 +44,22 @@ final class BusyCluster implements Clock {
     /** Whether routed searches go to any node that is ready. */
     boolean throughBalancer;
 
+    /** Whether a network thread that is behind refuses its clients, as a real one does. If not, they wait. */
+    boolean loopsRefuse;
+
+    private final Setting setting;
     private final PlannedCluster planned;
     private final List<BusyNode> nodes = new ArrayList<>();
     private final Map<String, BusyNode> byName = new HashMap<>();
     private final Map<BusyNode, List<ShardRef>> primaries = new HashMap<>();
     private final Set<BusyNode> unlisted = new HashSet<>();
     private final Set<BusyNode> reportedSlow = new HashSet<>();
+    private final Set<ShardRef> hot = new HashSet<>();
     private long primariesOfVersion = -1;
     private Tally tally = new Tally();
 
     BusyCluster(Setting setting) {
+        this.setting = setting;
         world = new World(setting.seed());
         workload = new Workload(setting.shards(), world.random());
         planned = new PlannedCluster(setting.nodes(), 3).index(Workload.INDEX, setting.shards(), 3);
@@ -72,10 +78,21 @@ final class BusyCluster implements Clock {
         nodes.forEach(node -> disturb(node, setting));
         nodes.forEach(node -> node.lag.start());
         world.every(SECOND, this::checkReadiness);
-        workload.shards.forEach(shard -> visit(shard, setting));
+        addSearches(1, 1);
+    }
+
+    /** So many times the standard ones, for good. */
+    void addSearches(double routedTimes, double catalogTimes) {
+        if (routedTimes > 0) workload.shards.forEach(shard -> visit(shard, routedTimes));
         atRandom(
-                setting.searchesPerSecond(),
+                catalogTimes * setting.searchesPerSecond(),
                 () -> anyLiveNode().search(workload.shards, Preference.DEFAULT, timer(tally.catalog)));
+    }
+
+    /** So many times its routed searches, for each shard of one group. All that shard's searches are then tallied apart. */
+    void heatGroup(double times) {
+        hot.addAll(primariesOn(someWriters(1).getFirst()));
+        hot.forEach(shard -> visit(shard, times));
     }
 
     @Override
@@ -108,11 +125,12 @@ final class BusyCluster implements Clock {
     }
 
     /** Stalls a replica of the first shard. The controller takes it for dead after 3 s. */
-    void pauseReplica(int seconds) {
+    BusyNode pauseReplica(int seconds) {
         BusyNode node = node(assignment(workload.shards.getFirst()).replicas().getFirst());
         node.processors.stall(seconds * SECOND);
         keepClientsFrom(node);
         world.after(3 * SECOND, () -> planned.kill(node.view.localNode()));
+        return node;
     }
 
     void keepClientsFrom(BusyNode node) {
@@ -255,12 +273,13 @@ final class BusyCluster implements Clock {
     }
 
     /** As the load generator does, it sends a routed search straight to a replica that has started. */
-    private void visit(ShardRef shard, Setting setting) {
+    private void visit(ShardRef shard, double times) {
         List<ShardRef> alone = List.of(new ShardRef(shard.index(), shard.number(), 0, -1, null));
-        double perSecond = Workload.ROUTED_PER_NODE * setting.nodes() / setting.shards();
+        double perSecond = times * Workload.ROUTED_PER_NODE * setting.nodes() / setting.shards();
         atRandom(perSecond * workload.popularity[shard.number()], () -> {
+            Consumer<Boolean> timer = timer(hot.contains(shard) ? tally.hot : tally.routed);
             if (throughBalancer) {
-                anyLiveNode().search(alone, Preference.DEFAULT, timer(tally.routed));
+                anyLiveNode().search(alone, Preference.DEFAULT, timer);
                 return;
             }
             Layout.Assignment placed = assignment(shard);
@@ -271,7 +290,7 @@ final class BusyCluster implements Clock {
                     tries++)
                 name = placed.replicas()
                         .get(world.random().nextInt(placed.replicas().size()));
-            (node(name).takesClients ? node(name) : anyLiveNode()).search(alone, LOCAL, timer(tally.routed));
+            (node(name).takesClients ? node(name) : anyLiveNode()).search(alone, LOCAL, timer);
         });
     }
 

@@ -2,7 +2,6 @@ package io.sluice.sim.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,7 +14,7 @@ final class BusyClusterTest {
         BusyCluster cluster = new BusyCluster(new BusyCluster.Setting(24, 32, 400, 1, 1, 2));
         cluster.run(2);
         Tally steady = cluster.run(5);
-        cluster.pauseReplica(60);
+        BusyNode victim = cluster.pauseReplica(60);
         Tally paused = cluster.run(4);
         cluster.run(1);
         assertThat(steady.routed.millis(99)).isLessThan(25);
@@ -23,10 +22,11 @@ final class BusyClusterTest {
         assertThat(steady.writes.millis(99)).isLessThan(40);
         assertThat(steady.callsPerNode("search/ping")).isLessThan(0.1 * steady.callsPerNode("search/query"));
         assertThat(paused.routed.millis(99)).isLessThan(50);
-        for (Tally tally : List.of(steady, paused)) {
-            assertThat(tally.routed.answeredOfAll()).isOne();
-            assertThat(tally.catalog.answeredOfAll()).isOne();
-        }
+        assertThat(steady.routed.unanswered() + steady.catalog.unanswered())
+                .as("all but those that were inside the node as it stopped")
+                .isEqualTo(victim.openSearches);
+        assertThat(paused.routed.answeredOfAll()).isOne();
+        assertThat(paused.catalog.answeredOfAll()).isOne();
     }
 
     @Test

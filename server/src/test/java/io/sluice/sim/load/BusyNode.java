@@ -3,7 +3,11 @@ package io.sluice.sim.load;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.sluice.cluster.FakeView;
 import io.sluice.cluster.Layout;
+import io.sluice.load.Admission;
+import io.sluice.load.Caller;
 import io.sluice.load.Duty;
+import io.sluice.load.LoopBacklog;
+import io.sluice.load.SearchJobKind;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Moment;
@@ -26,8 +30,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A node with the production gatherer. Every message costs both ends time on a network thread. */
@@ -45,6 +52,8 @@ final class BusyNode implements Transport {
     final Processors processors;
     boolean killed;
     boolean takesClients = true;
+    /** Those of its own clients. */
+    int openSearches;
     /** Added to each message, either way. */
     long linkMicros;
 
@@ -54,9 +63,12 @@ final class BusyNode implements Transport {
     private final World world;
     private final double speed;
     private final Pool network;
+    private final LoopBacklog backlog;
     private final Pool writers;
     private final Copies copies;
     private final Gatherer gatherer;
+    private final Admission admission;
+    private final SplittableRandom lots;
     private final Map<String, Handler> handlers = new HashMap<>();
     private List<Layout.Assignment> primaries = List.of();
     private long settledAt;
@@ -68,7 +80,8 @@ final class BusyNode implements Transport {
         this.speed = speed;
         this.view = new FakeView(name);
         this.processors = new Processors(world, cores);
-        this.network = new Pool(world, processors, () -> cores / 2, Processors.USUAL_WEIGHT);
+        this.network = new Pool(world, processors, () -> Math.max(1, cores - 1), Processors.USUAL_WEIGHT);
+        this.backlog = new LoopBacklog(endRound -> network.submit(0, endRound), () -> world.now() * 1_000);
         this.writers = new Pool(world, processors, () -> cores, Processors.USUAL_WEIGHT);
         this.copies = new Copies(world, cluster.workload, processors, speed);
         CallReceiver callReceiver = new CallReceiver(copies, copies.load());
@@ -80,10 +93,12 @@ final class BusyNode implements Transport {
                 () -> world.now() * 1_000,
                 cluster,
                 new SimpleMeterRegistry());
+        this.admission = peers.admission();
+        this.lots = new SplittableRandom(number);
         CopyChooser chooser = new CopyChooser(view, copies, peers, world.random()::nextLong);
         this.gatherer = new Gatherer(chooser, peers, cluster.catalog);
         new Relay(chooser, peers, cluster.workload.parser, MemoryBudget.UNLIMITED).offer(this);
-        RemoteSearcher.offer(callReceiver, this, cluster.workload.parser);
+        RemoteSearcher.offer(callReceiver, this, cluster.workload.parser, backlog::onCall);
         world.every(250_000, peers::pingSilentNodes);
         view.onChange(this::follow);
         this.lag = new LagWatch(
@@ -116,19 +131,37 @@ final class BusyNode implements Transport {
     }
 
     /** A client's search. The consumer is told whether it was answered. */
-    void search(List<ShardRef> shards, Preference preference, Consumer<Boolean> ended) {
-        work(Workload.CLIENT_REQUEST, () -> {
-            boolean wide = shards.size() > ResolvedSearch.MAX_NARROW_SHARDS;
-            if (!copies.admits(wide)) {
-                ended.accept(false);
+    void search(List<ShardRef> shards, Preference preference, Consumer<Boolean> client) {
+        openSearches++;
+        Consumer<Boolean> ended = client.andThen(_ -> openSearches--);
+        AtomicBoolean admitted = new AtomicBoolean();
+        BooleanSupplier atItsTurn = () -> {
+            admitted.set(admits(shards));
+            return admitted.get();
+        };
+        network.submit(Workload.CLIENT_REQUEST / speed, atItsTurn, _ -> {
+            if (!admitted.get()) {
+                work(Workload.REFUSAL, () -> ended.accept(false));
                 return;
             }
+            boolean wide = shards.size() > ResolvedSearch.MAX_NARROW_SHARDS;
             SearchContext task =
                     new SearchContext(cluster.workload.anyBody(world.random()), 0, ANY_AGE_MILLIS, wide, null, null);
             var _ = gatherer.gather(new ResolvedSearch(
                             task, shards, preference, false, TIMEOUT, Moment.now(cluster), MemoryClaim.uncounted()))
                     .whenComplete((_, failure) -> world.after(2 * linkMicros, () -> ended.accept(failure == null)));
         });
+    }
+
+    private boolean admits(List<ShardRef> shards) {
+        double patience = Admission.patience(lots.nextDouble());
+        return (backlog.levelForClient() <= patience || !cluster.loopsRefuse)
+                && (admission.admitsAny(Caller.NONE, patience)
+                        || admission.admits(
+                                SearchJobKind.ofSearch(shards.size() > ResolvedSearch.MAX_NARROW_SHARDS),
+                                shards.stream().map(ShardRef::id).toList(),
+                                Caller.NONE,
+                                patience));
     }
 
     void write(double updates, Runnable applied) {

@@ -46,10 +46,6 @@ final class Copies implements ShardSearcher, LocalCopies {
         this.load = new LoadMeter(scheduler, () -> world.now() * 1_000);
     }
 
-    boolean admits(boolean wide) {
-        return !scheduler.sheds() || scheduler.admits(SearchJobKind.ofSearch(wide), Caller.NONE);
-    }
-
     LoadMeter load() {
         return load;
     }

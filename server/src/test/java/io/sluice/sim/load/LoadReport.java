@@ -17,7 +17,13 @@ public final class LoadReport implements Runnable {
         /** 100 ms more each way. */
         SLOW_LINK,
         /** Each group's replicas download 30 MB every 20 s. */
-        MERGES
+        MERGES,
+        /** Searches are multiplied by {@code --times}. */
+        SURGE,
+        /** The same for whole-catalog ones. */
+        CATALOG_SURGE,
+        /** The same for one group's routed ones. */
+        HOT_GROUP
     }
 
     @Parameters(index = "0")
@@ -34,6 +40,9 @@ public final class LoadReport implements Runnable {
 
     @Option(names = "--victims")
     private int victims = 1;
+
+    @Option(names = "--times")
+    private double times = 5;
 
     @Option(names = "--balancer")
     private boolean throughBalancer;
@@ -68,6 +77,7 @@ public final class LoadReport implements Runnable {
     public void run() {
         var cluster = new BusyCluster(new BusyCluster.Setting(nodes, shards, catalogSearches, seed, speed, cores));
         cluster.throughBalancer = throughBalancer;
+        cluster.loopsRefuse = true;
         cluster.run(2);
         switch (event) {
             case NONE -> {}
@@ -78,6 +88,9 @@ public final class LoadReport implements Runnable {
             case STUTTER -> cluster.someReplicas(victims).forEach(cluster::stutter);
             case SLOW_LINK -> cluster.someReplicas(victims).forEach(node -> node.linkMicros = 100_000);
             case MERGES -> cluster.downloadMerges(30, 20, downloadRate, inTurn);
+            case SURGE -> cluster.addSearches(times - 1, times - 1);
+            case CATALOG_SURGE -> cluster.addSearches(0, times - 1);
+            case HOT_GROUP -> cluster.heatGroup(times - 1);
         }
         Tally first = cluster.run(seconds);
         Tally then = cluster.run(seconds);

@@ -30,6 +30,10 @@ final class Tally {
             return 1 - (double) failed / (double) Math.max(1, failed + micros.getTotalCount());
         }
 
+        long unanswered() {
+            return begun - micros.getTotalCount();
+        }
+
         /** One that is still waiting counts as unanswered. */
         double answeredOfAll() {
             return begun == 0 ? 1 : (double) micros.getTotalCount() / (double) begun;
@@ -38,6 +42,9 @@ final class Tally {
 
     final Requests routed = new Requests();
     final Requests catalog = new Requests();
+
+    /** The routed searches of a hot group. */
+    final Requests hot = new Requests();
 
     /** From a batch's arrival at its writer until it has been applied. The log's time comes on top. */
     final Requests writes = new Requests();

@@ -25,6 +25,10 @@ final class Workload {
 
     static final double MESSAGE = 150;
     static final double CLIENT_REQUEST = 750;
+
+    /** Reading a request's headers, and answering with a 429. */
+    static final double REFUSAL = 100;
+
     static final double ROUTED_SEARCH = 550;
     static final double WIDE_SHARD_SEARCH = 600;
     static final double FETCH = 200;

@@ -1,4 +1,4 @@
-package io.sluice.rest;
+package io.sluice.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +17,7 @@ class LoopBacklogTest {
     private int round(int requests) {
         int taken = 0;
         for (int i = 0; i < requests; i++) {
-            if (!backlog.admits()) continue;
+            if (backlog.levelForClient() > 1) continue;
             taken++;
             now += MILLI;
         }
@@ -30,6 +30,19 @@ class LoopBacklogTest {
         round(1);
         now += 60_000 * MILLI;
         assertThat(round(500)).isEqualTo(500);
+        assertThat(backlog.onCall()).isEqualTo(LoopBacklog.Standing.NONE);
+    }
+
+    @Test
+    void callsThatFillItAreToldSoBeforeItsClientsAreRefused() {
+        for (int round = 0; round < 2; round++) {
+            for (int call = 0; call < 80; call++) {
+                var _ = backlog.onCall();
+                now += MILLI / 2;
+            }
+            assertThat(round(5)).isEqualTo(5);
+        }
+        assertThat(backlog.onCall().level()).isGreaterThan(1.3);
     }
 
     @Test
@@ -39,8 +52,11 @@ class LoopBacklogTest {
 
     @Test
     void aStandingBacklogIsCutToShortRoundsUntilItEnds() {
-        for (int i = 0; i < 6; i++) round(200);
-        for (int i = 0; i < 500; i++) assertThat(round(200)).isBetween(10, 12);
+        round(300);
+        assertThat(round(300)).isBetween(100, 102);
+        for (int i = 0; i < 8; i++) round(200);
+        for (int i = 0; i < 500; i++) assertThat(round(200)).isBetween(29, 32);
+        assertThat(backlog.onCall().level()).as("its own clients fill it").isZero();
         for (int i = 0; i < 300; i++) assertThat(round(5)).isEqualTo(5);
         assertThat(round(200)).isEqualTo(200);
     }

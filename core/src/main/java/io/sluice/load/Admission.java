@@ -1,0 +1,124 @@
+package io.sluice.load;
+
+import io.sluice.error.SluiceException;
+import io.sluice.id.ShardId;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where a search enters whether the cluster takes it. Each search draws a <i>patience</i>, and is refused if the
+ * {@link Congestion} of its shards is beyond that. Nodes report theirs with each answer. See journal/admission.md. Thread-safe.
+ */
+public final class Admission {
+    /** With each such rise of the level, the share that enters falls to 1/e. So the control is as steady at any overload. */
+    private static final double SPREAD = 0.3;
+
+    private static final long REVIEW_NANOS = 5_000_000;
+
+    private final LongSupplier nanos;
+    private final FullShards common = new FullShards();
+    private final Map<Caller, FullShards> ofHeavyCallers = new ConcurrentHashMap<>();
+    private final UsualRate routedAnswers;
+    private final UsualRate wideAnswers;
+    private volatile long reviewedAt;
+
+    public Admission(LongSupplier nanos) {
+        this.nanos = nanos;
+        this.reviewedAt = nanos.getAsLong();
+        this.routedAnswers = new UsualRate(reviewedAt);
+        this.wideAnswers = new UsualRate(reviewedAt);
+    }
+
+    /** The highest level at which a search enters. The lot is drawn evenly from 0 to below 1. */
+    public static double patience(double lot) {
+        return 1 - SPREAD * Math.log(1 - lot);
+    }
+
+    /** Of the searches, those whose patience reaches that level. */
+    static double shareAt(double level) {
+        return Math.exp(Math.min(0, 1 - level) / SPREAD);
+    }
+
+    public static SluiceException refusal() {
+        return SluiceException.rejected("too busy: more searches come than can be answered in good time");
+    }
+
+    /** Whether such a search enters whatever shards it needs. It is cheap, so ask it first. */
+    public boolean admitsAny(Caller caller, double patience) {
+        if (isCalm()) return true;
+        reviewIfDue(nanos.getAsLong());
+        for (FullShards known : knownTo(caller)) {
+            if (known.worst() > patience) return false;
+        }
+        return true;
+    }
+
+    public boolean admits(SearchJobKind kind, List<ShardId> shards, Caller caller, double patience) {
+        for (FullShards known : knownTo(caller)) {
+            double level = kind == SearchJobKind.WIDE
+                    ? known.levelForWide(shards, wideAnswers.isExceeded())
+                    : known.levelForRouted(shards, routedAnswers.isExceeded());
+            if (level > patience) return false;
+        }
+        return true;
+    }
+
+    /** What such a search has to wait on any copy of a shard that is full, or else 0. */
+    public long usualWaitNanos(SearchJobKind kind, ShardId shard, Caller caller) {
+        if (isCalm()) return 0;
+        double level = 0;
+        for (FullShards known : knownTo(caller)) {
+            Congestion own = known.of(shard);
+            level = Math.max(level, kind == SearchJobKind.WIDE ? own.wide() : own.routed());
+        }
+        return kind.waitNanosAt(level);
+    }
+
+    private boolean isCalm() {
+        return common.isEmpty() && ofHeavyCallers.isEmpty();
+    }
+
+    private List<FullShards> knownTo(Caller caller) {
+        if (ofHeavyCallers.isEmpty()) return List.of(common);
+        FullShards ofId = ofHeavyCallers.get(caller);
+        FullShards ofClient = caller.opaqueId().isEmpty() ? null : ofHeavyCallers.get(caller.withoutId());
+        if (ofId == null) return ofClient == null ? List.of(common) : List.of(common, ofClient);
+        return ofClient == null ? List.of(common, ofId) : List.of(common, ofId, ofClient);
+    }
+
+    /** For an answer from the best copy that these shards had. They are asked for only if some shard is full. */
+    public void onAnswered(
+            SearchJobKind kind, String node, Supplier<List<ShardId>> answered, Caller caller, Congestion congestion) {
+        long now = nanos.getAsLong();
+        (kind == SearchJobKind.WIDE ? wideAnswers : routedAnswers).onEvent(common.worst() <= 1, now);
+        if (isCalm() && !congestion.isFull()) return;
+        List<ShardId> shards = answered.get();
+        FullShards named = namedBy(congestion, caller);
+        for (FullShards known : knownTo(caller)) {
+            // A queue of the caller's own that the node does not name has gone.
+            if (known.equals(named)) known.add(node, shards, congestion.atMost(Congestion.LIMIT), now);
+            else if (!known.equals(common)) known.add(node, shards, Congestion.NONE, now);
+        }
+        reviewIfDue(now);
+    }
+
+    private @Nullable FullShards namedBy(Congestion congestion, Caller caller) {
+        if (congestion.scope() == Congestion.Scope.EVERYBODY) return common;
+        if (!congestion.isFull()) return null;
+        Caller name = congestion.scope() == Congestion.Scope.ID ? caller : caller.withoutId();
+        return ofHeavyCallers.computeIfAbsent(name, _ -> new FullShards());
+    }
+
+    private void reviewIfDue(long now) {
+        long elapsed = now - reviewedAt;
+        if (elapsed < REVIEW_NANOS) return;
+        reviewedAt = now;
+        common.review(elapsed, now);
+        ofHeavyCallers.values().forEach(known -> known.review(elapsed, now));
+        ofHeavyCallers.values().removeIf(FullShards::isEmpty);
+    }
+}
