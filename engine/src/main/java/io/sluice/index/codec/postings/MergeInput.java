@@ -49,10 +49,6 @@ final class MergeInput {
         return term.compareTo(other.term);
     }
 
-    long totalTermFreq() throws IOException {
-        return terms.totalTermFreq();
-    }
-
     void openPostings(int flags) throws IOException {
         postings = terms.postings(postings, flags);
     }

@@ -67,7 +67,7 @@ final class MergedFields extends FilterLeafReader.FilterFields {
                     Terms terms = input.fields().terms(field);
                     if (terms != null) having.add(new MergeInput(terms.iterator(), input.docs()));
                 }
-                return new MergedTermsEnum(having, merge.segmentInfo.maxDoc());
+                return new MergedTermsEnum(having);
             }
         };
     }

@@ -10,24 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One field's terms in the segments of a merge. It only goes forward, and gives each term's postings once. */
 final class MergedTermsEnum extends FilterLeafReader.FilterTermsEnum {
-    /** A heap of fewer is as quick. */
-    private static final int LEAST_INPUTS_FOR_WINDOWS = 4;
-
-    /** One window may hold them all. */
-    private static final int MOST_POSITIONS_FOR_WINDOWS = 2_000_000;
-
     private final PriorityQueue<MergeInput> ahead;
     /** Those that are at the current term. At first all are before theirs. */
     private final MergeInput[] current;
 
     private final MergedPostings postings;
-    private final int maxDoc;
-    private @Nullable WindowedPostings windowed;
     private int count;
 
-    MergedTermsEnum(List<MergeInput> inputs, int maxDoc) {
+    MergedTermsEnum(List<MergeInput> inputs) {
         super(EMPTY);
-        this.maxDoc = maxDoc;
         this.current = inputs.toArray(MergeInput[]::new);
         this.count = current.length;
         this.postings = new MergedPostings(current);
@@ -57,15 +48,6 @@ final class MergedTermsEnum extends FilterLeafReader.FilterTermsEnum {
 
     @Override
     public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) throws IOException {
-        if (count < LEAST_INPUTS_FOR_WINDOWS || !fitsWindows(flags)) return postings.open(count, flags);
-        if (windowed == null) windowed = new WindowedPostings(current, maxDoc);
-        return windowed.open(count, flags);
-    }
-
-    private boolean fitsWindows(int flags) throws IOException {
-        if (flags != PostingsEnum.POSITIONS) return flags == PostingsEnum.NONE || flags == PostingsEnum.FREQS;
-        long positions = 0;
-        for (int i = 0; i < count; i++) positions += current[i].totalTermFreq();
-        return positions <= MOST_POSITIONS_FOR_WINDOWS;
+        return postings.open(count, flags);
     }
 }
