@@ -14,9 +14,12 @@ final class MergeInput {
     private final TermsEnum terms;
     private final MergeState.DocMap docs;
     private BytesRef term = new BytesRef();
-    /** The term's first eight bytes, which settle most comparisons. */
+
+    /** The term's first sixteen bytes, which settle most comparisons. Their signs are turned, so that they compare as numbers. */
     private long start;
 
+    private long more;
+    private boolean ended;
     private @Nullable PostingsEnum postings;
 
     MergeInput(TermsEnum terms, MergeState.DocMap docs) {
@@ -24,19 +27,30 @@ final class MergeInput {
         this.docs = docs;
     }
 
-    boolean nextTerm() throws IOException {
+    /** After its last term it comes after every other. */
+    void nextTerm() throws IOException {
         BytesRef next = terms.next();
-        if (next == null) return false;
-        term = next;
-        int length = Math.min(next.length, Long.BYTES);
-        if (length > 0 && next.offset + Long.BYTES <= next.bytes.length) {
-            long word = Long.reverseBytes((long) BitUtil.VH_LE_LONG.get(next.bytes, next.offset));
-            start = word & (-1L << (Long.SIZE - length * Byte.SIZE));
-            return true;
+        ended = next == null;
+        if (next != null) term = next;
+        start = ended ? Long.MAX_VALUE : wordAt(0);
+        more = ended ? Long.MAX_VALUE : wordAt(Long.BYTES);
+    }
+
+    private long wordAt(int from) {
+        int length = Math.clamp(term.length - from, 0, Long.BYTES);
+        int at = term.offset + from;
+        long word = 0;
+        if (at + Long.BYTES <= term.bytes.length) {
+            // In two shifts, since one of 64 would do nothing.
+            word = (long) BitUtil.VH_BE_LONG.get(term.bytes, at) & ~(-1L >>> (4 * length) >>> (4 * length));
+        } else {
+            for (int i = 0; i < length; i++) word |= (term.bytes[at + i] & 0xFFL) << (56 - i * Byte.SIZE);
         }
-        start = 0;
-        for (int i = 0; i < length; i++) start |= (next.bytes[next.offset + i] & 0xFFL) << (56 - i * Byte.SIZE);
-        return true;
+        return word ^ Long.MIN_VALUE;
+    }
+
+    boolean hasEnded() {
+        return ended;
     }
 
     BytesRef term() {
@@ -44,8 +58,10 @@ final class MergeInput {
     }
 
     int compareTerms(MergeInput other) {
-        if (start != other.start) return Long.compareUnsigned(start, other.start);
-        if (term.length <= Long.BYTES && other.term.length <= Long.BYTES) return term.length - other.term.length;
+        if (start != other.start) return start < other.start ? -1 : 1;
+        if (more != other.more) return more < other.more ? -1 : 1;
+        if (ended || other.ended) return Boolean.compare(ended, other.ended);
+        if (Math.min(term.length, other.term.length) <= 2 * Long.BYTES) return term.length - other.term.length;
         return term.compareTo(other.term);
     }
 
