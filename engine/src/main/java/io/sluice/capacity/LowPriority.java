@@ -31,6 +31,11 @@ public final class LowPriority {
         lower(THIS_THREAD, NICER_BY);
     }
 
+    /** Below searches too, as {@link #backgroundThreads} are. */
+    public static void inBackgroundForThisThread() {
+        lower(THIS_THREAD, 2 * NICER_BY);
+    }
+
     /** A thread for each task, with the priority of {@link #forThisThread}. */
     public static Executor threads(String name) {
         return Executors.newCachedThreadPool(factory(name, NICER_BY));

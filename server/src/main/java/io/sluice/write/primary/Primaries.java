@@ -13,7 +13,6 @@ import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.memory.MemoryLedger;
-import io.sluice.runtime.HelperPool;
 import io.sluice.runtime.Scheduler;
 import io.sluice.shard.CommitPoint;
 import io.sluice.shard.Crowding;
@@ -51,7 +50,7 @@ public final class Primaries implements AutoCloseable {
     private final SendTimeClock postmarks;
     private final MemoryBudget budget;
     private final WriteCapacity capacity;
-    private final HelperPool helpers;
+    private final WriteHelpers helpers;
     private final Predecessors predecessors;
     private final LastSwitches lastSwitches = new LastSwitches();
     private final Map<ShardId, ShardQueue> active = new ConcurrentHashMap<>();
@@ -80,7 +79,7 @@ public final class Primaries implements AutoCloseable {
         this.scheduler = scheduler;
         this.postmarks = new SendTimeClock(scheduler);
         this.capacity = new WriteCapacity(scheduler, scheduler.processors(), budget.limitBytes());
-        this.helpers = new HelperPool(scheduler.threads("write-helper"), scheduler.processors());
+        this.helpers = WriteHelpers.of(scheduler);
         this.catalog = catalog;
         this.schemas = schemas;
         this.cluster = cluster;

@@ -12,7 +12,6 @@ import io.sluice.index.writer.ShardWriter;
 import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
-import io.sluice.runtime.HelperPool;
 import io.sluice.runtime.Scheduler;
 import io.sluice.shard.CommitPoint;
 import io.sluice.shard.Primary;
@@ -98,7 +97,7 @@ final class PrimaryShard implements Primary {
             Function<Catalog, LastCopies> lastSwitch,
             PrimaryMemory memory,
             MemoryBudget budget,
-            HelperPool helpers,
+            WriteHelpers helpers,
             Scheduler scheduler,
             Consumer<PrimaryShard> listener) {}
 
@@ -109,7 +108,8 @@ final class PrimaryShard implements Primary {
         this.writer = writer;
         this.link = link;
         this.host = host;
-        this.documents = new ShardDocuments(writer, host.helpers(), host.memory()::fedBytes);
+        this.documents =
+                new ShardDocuments(writer, () -> host.helpers().forShard(writeLoad.isBusy()), host.memory()::fedBytes);
         this.ledger = ledger;
         this.space = new ShardSpace(storage, writer);
         this.hold = host.mappings().switchHold(host.scheduler());

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.lucene.index.IndexableField;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardDocuments {
     private final ShardWriter writer;
     private final Unflushed unflushed = new Unflushed();
-    private final HelperPool helpers;
+    private final Supplier<HelperPool> helpers;
     private final LongSupplier fedTogether;
     private final LoadPace pace = new LoadPace();
 
@@ -35,11 +36,11 @@ final class ShardDocuments {
     private volatile long writerBytes;
 
     /** @param fedTogether as in {@link LoadPace#load} */
-    ShardDocuments(ShardWriter writer, HelperPool helpers, LongSupplier fedTogether) {
+    ShardDocuments(ShardWriter writer, Supplier<HelperPool> helpers, LongSupplier fedTogether) {
         this.fedTogether = fedTogether;
         this.helpers = helpers;
         this.writer = writer;
-        writer.flushWith((times, work) -> helpers.forEach(times, helpers.size(), _ -> work.run()));
+        writer.flushWith((times, work) -> helpers().forEach(times, helpers().size(), _ -> work.run()));
     }
 
     /** Null if there is none. Without {@code withSource}, the source of one that exists may be empty. */
@@ -147,11 +148,11 @@ final class ShardDocuments {
     /** For pieces that call {@link #index}. */
     void indexSideBySide(int count, int threads, HelperPool.Pieces pieces) throws IOException {
         buffers.accumulateAndGet(threads, Math::max);
-        helpers.forEach(count, threads, pieces);
+        helpers().forEach(count, threads, pieces);
     }
 
     HelperPool helpers() {
-        return helpers;
+        return helpers.get();
     }
 
     LoadPace pace() {

@@ -19,11 +19,11 @@ final class WriteLoadDetector {
     private volatile long thisPeriod;
     private volatile long lastPeriod;
 
-    /** Threads for the work of busy shards, which yield to the others when cores are short. */
+    /** Threads for the work of busy shards, which yield to other writes and to searches when cores are short. */
     static ThreadFactory threads(Scheduler scheduler, String name) {
         ThreadFactory factory = scheduler.threads(name);
         return work -> factory.newThread(() -> {
-            LowPriority.forThisThread();
+            LowPriority.inBackgroundForThisThread();
             work.run();
         });
     }

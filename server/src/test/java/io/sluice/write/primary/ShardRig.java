@@ -57,7 +57,7 @@ final class ShardRig implements AutoCloseable {
     long term;
     ShardQueue queue;
     final MemoryBudget budget = new MemoryBudget(256 << 20);
-    private final HelperPool helpers;
+    private final WriteHelpers helpers;
     private Primary.@Nullable Capture published;
     private long checkpoints;
     private long stamps;
@@ -71,7 +71,8 @@ final class ShardRig implements AutoCloseable {
     }
 
     ShardRig(Path folder, String mappingsJson, long heapBytes, int cores, IndexResources resources) throws IOException {
-        helpers = new HelperPool(Scheduler.system().threads("helper"), cores);
+        HelperPool pool = new HelperPool(Scheduler.system().threads("helper"), cores);
+        helpers = new WriteHelpers(pool, pool);
         catalog = new FakeCatalog(1, mappingsJson.replace('\'', '"'));
         mappings = new Mappings(catalog, new Schemas(catalog), "u1");
         memory = new PrimaryMemory(new MemoryLedger(heapBytes));

@@ -1,8 +1,8 @@
 package io.sluice.index.codec.postings;
 
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.util.BytesRef;
