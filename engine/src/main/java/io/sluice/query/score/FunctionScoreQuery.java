@@ -57,7 +57,11 @@ public final class FunctionScoreQuery extends Query {
         return query;
     }
 
-    /** Whether it matches just what its query does. */
+    public Scoring scoring() { return scoring; }
+
+public boolean boostsLast() { return boostsLast; }
+
+/** Whether it matches just what its query does. */
     public boolean keepsEveryMatch() {
         return minScore <= 0;
     }

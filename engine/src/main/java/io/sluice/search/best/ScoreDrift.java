@@ -1,4 +1,6 @@
 package io.sluice.search.best;
+import io.sluice.query.score.Scoring;
+import io.sluice.query.score.FunctionScoreQuery;
 
 import io.sluice.query.clause.CrossFieldsQuery;
 import io.sluice.query.clause.FurtherReading;
@@ -23,7 +25,8 @@ import org.apache.lucene.search.TermQuery;
 
 /**
  * Bounds how far the score of a document that has not changed can rise from one checkpoint to another. Scores move with the statistics
- * of their words. No sum, maximum or multiple of such scores grows by a larger factor than the word that grows most.
+ * of their words. No sum, maximum or multiple of such scores grows by a larger factor than the word that grows most. Nor does one with what the functions
+ * of a {@code function_score} give, if that is not below zero.
  */
 public final class ScoreDrift {
     private enum Kind {
@@ -32,15 +35,15 @@ public final class ScoreDrift {
         SYNONYMS,
         BOOST,
         BEST,
-        BOOL,
-        CONSTANT
+        BOOL, FUNCTIONS, CONSTANT
     }
 
     private final Signature.Builder name;
+private final boolean readClock;
     private final FloatArrayList scales = new FloatArrayList();
 
-    /** @param name is given all else that decides the scores, or is made fleeting if they have no bound */
-    public ScoreDrift(Signature.Builder name) {
+    /** The name is given all else that decides the scores, or is made fleeting if they have no bound. */
+public ScoreDrift(Signature.Builder name, boolean readClock) { this.readClock = readClock;
         this.name = name;
     }
 
@@ -93,13 +96,28 @@ public final class ScoreDrift {
                 }
             }
             case ConstantScoreQuery _, MatchAllDocsQuery _, MatchNoDocsQuery _ -> addConstant(query, shard);
-            case FurtherReading further -> add(further.query(), shard);
+            case FunctionScoreQuery rescored when rescored.keepsEveryMatch() -> addFunctions(rescored, shard);
+case FurtherReading further -> add(further.query(), shard);
             case FuzzyQuery _, CrossFieldsQuery _ -> add(shard.searcher().rewrite(query), shard);
             default -> name.fleeting();
         }
     }
 
-    private void addConstant(Query query, Conditions shard) throws IOException {
+    private void addFunctions(FunctionScoreQuery rescored, Conditions shard) throws IOException {
+Scoring scoring = rescored.scoring();
+if (!(scoring.maxFactor() >= 0)) name.fleeting();
+name(Kind.FUNCTIONS).number(scoring.fold().ordinal()).number(scoring.blend().ordinal());
+name.number(Float.floatToIntBits(scoring.maxFactor())).number(rescored.boostsLast() ? 1 : 0);
+name.number(scoring.parts().size());
+for (Scoring.Part part : scoring.parts()) {
+FunctionNames.add(part.function(), readClock, name);
+name.number(Float.floatToIntBits(part.weight())).number(part.filter() == null ? 0 : 1);
+if (part.filter() != null) addConstant(part.filter(), shard);
+}
+add(rescored.query(), shard);
+}
+
+private void addConstant(Query query, Conditions shard) throws IOException {
         name(Kind.CONSTANT).condition(shard.of(query), shard.searcher().getLeafContexts());
     }
 

@@ -57,7 +57,7 @@ final class Finalists {
         SortField first = search.order().getSort()[0];
         boolean byScore = first.equals(SortField.FIELD_SCORE);
         Signature.Builder name = new Signature.Builder().number(byScore ? 1 : 0);
-        ScoreDrift drift = new ScoreDrift(name);
+        ScoreDrift drift = new ScoreDrift(name, search.compiled().usesClock());
         Query scored = search.query().scored;
         if (byScore && scored != null) {
             for (ShardScanner shard : search.group().shards) drift.add(scored, shard.conditions());
