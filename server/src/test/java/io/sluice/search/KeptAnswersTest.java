@@ -90,16 +90,18 @@ class KeptAnswersTest {
     }
 
     @Test
-void finalistsFollowTheFieldsOfTheirFunctions() throws IOException {
-String search = "{'query':{'function_score':{'query':{'match':{'title':'red blue'}},'field_value_factor':{'field':'price','factor':%d},'boost_mode':'sum'}}}";
-assertThat(techniques(search.formatted(1))).doesNotContain("cache.pages");
-shard.amend("7", "{\"price\":9000}");
-shard.amend("2099", "{\"price\":0}");
-assertThat(techniques(search.formatted(1))).contains("cache.pages");
-assertThat(techniques(search.formatted(0))).doesNotContain("cache.pages");
-}
+    void finalistsFollowTheFieldsOfTheirFunctions() throws IOException {
+        String search =
+                "{'query':{'function_score':{'query':{'match':{'title':'red blue'}},'field_value_factor':{'field':'price','factor':%d},'boost_mode':'sum'}}}";
+        assertThat(techniques(search.formatted(1))).doesNotContain("cache.pages");
+        shard.amend("7", "{\"price\":9000}");
+        shard.amend("2099", "{\"price\":0}");
+        assertThat(techniques(search.formatted(1))).contains("cache.pages");
+        assertThat(techniques(search.formatted(0))).doesNotContain("cache.pages");
+    }
 
-@Test void aShortListServesAnyOrderAndFacets() throws IOException {
+    @Test
+    void aShortListServesAnyOrderAndFacets() throws IOException {
         String query =
                 "'query':{'bool':{'filter':[{'term':{'tags':'all'}},{'term':{'brand':'b0'}},{'range':{'price':{'lt':100}}}]}}";
         assertThat(techniques("{" + query + ",'sort':['price']}")).doesNotContain("cache.listings");

@@ -57,11 +57,15 @@ public final class FunctionScoreQuery extends Query {
         return query;
     }
 
-    public Scoring scoring() { return scoring; }
+    public Scoring scoring() {
+        return scoring;
+    }
 
-public boolean boostsLast() { return boostsLast; }
+    public boolean boostsLast() {
+        return boostsLast;
+    }
 
-/** Whether it matches just what its query does. */
+    /** Whether it matches just what its query does. */
     public boolean keepsEveryMatch() {
         return minScore <= 0;
     }

@@ -129,8 +129,8 @@ class TermBuckets {
         if (ids != null && (ids.missing() != null || !everyTermCounts)) settleIds(Integer.MAX_VALUE, false);
         if (ids != null) {
             ids.counts().take(TermIds.NONE);
-moveToIds(ids.dictionary(), ids.counts());
-common = new Restored(
+            moveToIds(ids.dictionary(), ids.counts());
+            common = new Restored(
                     ids.dictionary(),
                     buckets.isEmpty()
                             ? ids.counts().commonest(shown)
@@ -171,21 +171,22 @@ common = new Restored(
         if (ids != null && !ids.dictionary().equals(common.dictionary)) settleIds(Integer.MAX_VALUE, false);
         IdCounts changes = ids != null ? ids.counts() : new IdCounts(workspace);
         changes.take(TermIds.NONE);
-moveToIds(common.dictionary, changes);
-common.terms.add(changes, buckets.values().stream().mapToLong(TallyBucket::count).toArray());
+        moveToIds(common.dictionary, changes);
+        common.terms.add(
+                changes, buckets.values().stream().mapToLong(TallyBucket::count).toArray());
         ids = null;
         buckets.clear();
         return common;
     }
 
-/** Leaves only the buckets of terms that the dictionary lacks. */
-private void moveToIds(TermIds dictionary, IdCounts counts) {
-buckets.entrySet().removeIf(bucket -> {
-int id = bucket.getKey() instanceof String term ? dictionary.find(term) : TermIds.NONE;
-long count = bucket.getValue().count;
-if (id == TermIds.NONE || counts.documents() + Math.abs(count) > Integer.MAX_VALUE) return false;
-counts.add(new long[] {IdCounts.entry(id, (int) count)});
-return true;
-});
-}
+    /** Leaves only the buckets of terms that the dictionary lacks. */
+    private void moveToIds(TermIds dictionary, IdCounts counts) {
+        buckets.entrySet().removeIf(bucket -> {
+            int id = bucket.getKey() instanceof String term ? dictionary.find(term) : TermIds.NONE;
+            long count = bucket.getValue().count;
+            if (id == TermIds.NONE || counts.documents() + Math.abs(count) > Integer.MAX_VALUE) return false;
+            counts.add(new long[] {IdCounts.entry(id, (int) count)});
+            return true;
+        });
+    }
 }

@@ -24,12 +24,20 @@ final class FunctionNames {
                         .number(of.modifier().ordinal())
                         .text(of.field().name())
                         .text(of.level());
-            case ScoreFunction.Decay of when !readClock ->
+            case ScoreFunction.Decay of
+            when !readClock ->
                 add(name, Kind.DECAY, of.origin(), of.offset(), of.scale(), of.decay())
                         .number(of.curve().ordinal())
                         .text(of.field().name());
             case DistanceDecay of ->
-                add(name, Kind.DISTANCE_DECAY, of.origin().latitude(), of.origin().longitude(), of.offset(), of.scale(), of.decay())
+                add(
+                                name,
+                                Kind.DISTANCE_DECAY,
+                                of.origin().latitude(),
+                                of.origin().longitude(),
+                                of.offset(),
+                                of.scale(),
+                                of.decay())
                         .number(of.curve().ordinal())
                         .text(of.field().name());
             default -> name.fleeting();

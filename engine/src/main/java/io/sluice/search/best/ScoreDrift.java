@@ -1,9 +1,9 @@
 package io.sluice.search.best;
-import io.sluice.query.score.Scoring;
-import io.sluice.query.score.FunctionScoreQuery;
 
 import io.sluice.query.clause.CrossFieldsQuery;
 import io.sluice.query.clause.FurtherReading;
+import io.sluice.query.score.FunctionScoreQuery;
+import io.sluice.query.score.Scoring;
 import io.sluice.search.kept.Signature;
 import io.sluice.search.match.Conditions;
 import io.sluice.search.term.ShardTerm;
@@ -35,15 +35,18 @@ public final class ScoreDrift {
         SYNONYMS,
         BOOST,
         BEST,
-        BOOL, FUNCTIONS, CONSTANT
+        BOOL,
+        FUNCTIONS,
+        CONSTANT
     }
 
     private final Signature.Builder name;
-private final boolean readClock;
+    private final boolean readClock;
     private final FloatArrayList scales = new FloatArrayList();
 
     /** The name is given all else that decides the scores, or is made fleeting if they have no bound. */
-public ScoreDrift(Signature.Builder name, boolean readClock) { this.readClock = readClock;
+    public ScoreDrift(Signature.Builder name, boolean readClock) {
+        this.readClock = readClock;
         this.name = name;
     }
 
@@ -97,27 +100,29 @@ public ScoreDrift(Signature.Builder name, boolean readClock) { this.readClock = 
             }
             case ConstantScoreQuery _, MatchAllDocsQuery _, MatchNoDocsQuery _ -> addConstant(query, shard);
             case FunctionScoreQuery rescored when rescored.keepsEveryMatch() -> addFunctions(rescored, shard);
-case FurtherReading further -> add(further.query(), shard);
+            case FurtherReading further -> add(further.query(), shard);
             case FuzzyQuery _, CrossFieldsQuery _ -> add(shard.searcher().rewrite(query), shard);
             default -> name.fleeting();
         }
     }
 
     private void addFunctions(FunctionScoreQuery rescored, Conditions shard) throws IOException {
-Scoring scoring = rescored.scoring();
-if (!(scoring.maxFactor() >= 0)) name.fleeting();
-name(Kind.FUNCTIONS).number(scoring.fold().ordinal()).number(scoring.blend().ordinal());
-name.number(Float.floatToIntBits(scoring.maxFactor())).number(rescored.boostsLast() ? 1 : 0);
-name.number(scoring.parts().size());
-for (Scoring.Part part : scoring.parts()) {
-FunctionNames.add(part.function(), readClock, name);
-name.number(Float.floatToIntBits(part.weight())).number(part.filter() == null ? 0 : 1);
-if (part.filter() != null) addConstant(part.filter(), shard);
-}
-add(rescored.query(), shard);
-}
+        Scoring scoring = rescored.scoring();
+        if (!(scoring.maxFactor() >= 0)) name.fleeting();
+        name(Kind.FUNCTIONS)
+                .number(scoring.fold().ordinal())
+                .number(scoring.blend().ordinal());
+        name.number(Float.floatToIntBits(scoring.maxFactor())).number(rescored.boostsLast() ? 1 : 0);
+        name.number(scoring.parts().size());
+        for (Scoring.Part part : scoring.parts()) {
+            FunctionNames.add(part.function(), readClock, name);
+            name.number(Float.floatToIntBits(part.weight())).number(part.filter() == null ? 0 : 1);
+            if (part.filter() != null) addConstant(part.filter(), shard);
+        }
+        add(rescored.query(), shard);
+    }
 
-private void addConstant(Query query, Conditions shard) throws IOException {
+    private void addConstant(Query query, Conditions shard) throws IOException {
         name(Kind.CONSTANT).condition(shard.of(query), shard.searcher().getLeafContexts());
     }
 

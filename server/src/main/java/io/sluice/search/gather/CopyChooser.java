@@ -1,11 +1,13 @@
 package io.sluice.search.gather;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.index.LocalCopies;
 import io.sluice.load.ExpectedWait;
 import io.sluice.search.gather.Selector.Candidate;
 import io.sluice.search.gather.Selector.Choice;
+import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.ShardRef;
 import io.sluice.shard.Freshness;
 import java.util.ArrayList;
@@ -52,11 +54,17 @@ public final class CopyChooser {
         this.random = random;
     }
 
-    /** A wide search draws the same lots on every gatherer, so that a popular one goes where its results and counts are kept. */
+    /** A wide search draws the same lots on every gatherer, so that it goes where its answer is kept. */
     long seedFor(ResolvedSearch search) {
         if (search.preference().kind() == Preference.Kind.STICKY)
             return search.preference().text().hashCode();
-        return search.task().wide() ? search.task().body().hashCode() : random.getAsLong();
+        return search.task().wide() ? seedOf(search.task().body()) : random.getAsLong();
+    }
+
+    /** All pages, orders and facets of a query share a kept answer. Searches with no query would share one replica too, so they go by their bodies. */
+    static int seedOf(SearchBody body) {
+        JsonNode query = body.request().query();
+        return query == null || query.has("match_all") || query.has("match_none") ? body.hashCode() : query.hashCode();
     }
 
     /**
