@@ -9,7 +9,6 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.AnalyzerWrapper;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.document.Field;
@@ -33,9 +32,7 @@ final class IndexingAnalyzer extends AnalyzerWrapper {
         super(GLOBAL_REUSE_STRATEGY);
         this.analyzer = Analyzers.unmetered(analyzer);
         this.positionGap = positionGap;
-        this.isStandard = analyzer instanceof StandardAnalyzer standard
-                && standard.getStopwordSet().isEmpty()
-                && standard.getMaxTokenLength() == StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH;
+        this.isStandard = ListedTokens.isStandard(analyzer);
     }
 
     @Override

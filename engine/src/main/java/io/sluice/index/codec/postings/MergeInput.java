@@ -42,7 +42,8 @@ final class MergeInput {
         long word = 0;
         if (at + Long.BYTES <= term.bytes.length) {
             // In two shifts, since one of 64 would do nothing.
-            word = (long) BitUtil.VH_BE_LONG.get(term.bytes, at) & ~(-1L >>> (4 * length) >>> (4 * length));
+            word = Long.reverseBytes((long) BitUtil.VH_LE_LONG.get(term.bytes, at))
+                    & ~(-1L >>> (4 * length) >>> (4 * length));
         } else {
             for (int i = 0; i < length; i++) word |= (term.bytes[at + i] & 0xFFL) << (56 - i * Byte.SIZE);
         }
