@@ -1,5 +1,7 @@
 package io.sluice.search.match;
 
+import java.util.Arrays;
+import io.sluice.search.term.DocLanes;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -11,6 +13,7 @@ import org.apache.lucene.util.IntsRefBuilder;
 final class AnyMatcher extends Matcher {
     private final List<Matcher> members;
     private int[] spare = {};
+    private long[] ownMarks = {};
     private boolean ordered;
 
     AnyMatcher(List<Matcher> members) {
@@ -67,7 +70,28 @@ final class AnyMatcher extends Matcher {
     }
 
     @Override
+    boolean marksQuickly() {
+        for (Matcher member : members) {
+            if (!member.marksQuickly()) return false;
+        }
+        return true;
+    }
+
+    @Override
+    void mark(int[] docs, int size, long[] marks) throws IOException {
+        if (!marksQuickly()) super.mark(docs, size, marks);
+        else for (Matcher member : rarestFirst().reversed()) member.mark(docs, size, marks);
+    }
+
+    @Override
     int sift(int[] docs, int size, boolean wanted) throws IOException {
+        if (marksQuickly()) {
+            int words = FixedBitSet.bits2words(size);
+            ownMarks = ArrayUtil.growNoCopy(ownMarks, words);
+            Arrays.fill(ownMarks, 0, words, 0);
+            mark(docs, size, ownMarks);
+            return DocLanes.keep(docs, size, ownMarks, wanted);
+        }
         if (wanted) {
             spare = ArrayUtil.growNoCopy(spare, size);
             System.arraycopy(docs, 0, spare, 0, size);
@@ -85,8 +109,8 @@ final class AnyMatcher extends Matcher {
             int second = out.length();
             member.list(from, to, out);
             if (second == first || second == out.length()) continue;
-            spare = ArrayUtil.growNoCopy(spare, out.length() - first);
-            out.setLength(DocLists.unite(out.ints(), first, second, out.length(), spare));
+            int[] room = ScanBuffers.ofThisThread().spare(out.length() - first);
+ out.setLength(DocLists.unite(out.ints(), first, second, out.length(), room));
         }
     }
 }

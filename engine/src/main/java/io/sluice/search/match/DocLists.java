@@ -1,5 +1,6 @@
 package io.sluice.search.match;
 
+import io.sluice.search.term.DocLanes;
 import io.sluice.index.reader.Position;
 import java.util.Arrays;
 import java.util.List;
@@ -31,18 +32,6 @@ public final class DocLists {
         return kept;
     }
 
-    /** The size is that of all together. */
-    static int[] joined(List<int[]> parts, int size) {
-        if (parts.size() == 1) return parts.getFirst();
-        int[] all = new int[size];
-        int end = 0;
-        for (int[] part : parts) {
-            System.arraycopy(part, 0, all, end, part.length);
-            end += part.length;
-        }
-        return all;
-    }
-
     /** Leaves those that are not in the part, and returns how many they are. Both are ascending. */
     static int without(int[] docs, int size, int[] part, int partSize) {
         if (partSize == 0 || partSize == size) return size - partSize;
@@ -59,22 +48,14 @@ public final class DocLists {
         return kept + size - i;
     }
 
-    /** Makes one ascending list of two that follow each other, and returns where it ends. The spare has room for both. */
+    /** Makes one ascending list of two that follow each other and are not empty, and returns where it ends. The spare has room for both. */
     static int unite(int[] docs, int first, int second, int end, int[] spare) {
-        int size = 0;
-        int left = first;
-        int right = second;
-        while (left < second && right < end) {
-            int one = docs[left];
-            int other = docs[right];
-            spare[size++] = Math.min(one, other);
-            left += (one - other - 1) >>> 31;
-            right += (other - one - 1) >>> 31;
-        }
-        int rest = left < second ? second - left : end - right;
-        System.arraycopy(docs, left < second ? left : right, docs, first + size, rest);
+        if (docs[second - 1] < docs[second]) return end;
+        int size = second - first < end - second
+                ? DocLanes.unite(docs, first, second, second, end, spare)
+                : DocLanes.unite(docs, second, end, first, second, spare);
         System.arraycopy(spare, 0, docs, first, size);
-        return first + size + rest;
+        return first + size;
     }
 
     /** A new list with none of the changed but those that stay, which are some of them. All are ascending. */

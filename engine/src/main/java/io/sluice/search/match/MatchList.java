@@ -1,5 +1,6 @@
 package io.sluice.search.match;
 
+import org.apache.lucene.util.IntsRefBuilder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,7 +43,7 @@ public final class MatchList {
             throws IOException {
         int[][] bySegment = new int[segments.size()][];
         Arrays.fill(bySegment, NONE);
-        List<int[]> steps = new ArrayList<>();
+        IntsRefBuilder docs = ScanBuffers.ofThisThread().listed();
         int postings = 2 * SAMPLE;
         long earlier = 0;
         for (LeafReaderContext segment : segments) {
@@ -55,7 +56,7 @@ public final class MatchList {
             }
             Scan scan = new Scan(condition, segment, 0, segment.reader().maxDoc(), checkCancelled);
             int size = 0;
-            steps.clear();
+            
             while (scan.reached() < segment.reader().maxDoc()) {
                 IntsRef some = scan.step(postings);
                 postings = Math.min(2 * postings, Scan.LONG_STEP);
@@ -64,10 +65,11 @@ public final class MatchList {
                         (double) found * segment.parent.reader().maxDoc() / (segment.docBase + scan.reached());
                 if (found > most || (found >= SAMPLE && expected > most && bound(condition, segments) > most))
                     return null;
-                if (some.length > 0) steps.add(Arrays.copyOf(some.ints, some.length));
+                docs.grow(size + some.length);
+ System.arraycopy(some.ints, 0, docs.ints(), size, some.length);
                 size += some.length;
             }
-            if (size > 0) bySegment[segment.ord] = DocLists.joined(steps, size);
+            if (size > 0) bySegment[segment.ord] = Arrays.copyOf(docs.ints(), size);
             earlier += size;
         }
         return new MatchList(bySegment);

@@ -1,5 +1,6 @@
 package io.sluice.search.match;
 
+import io.sluice.search.term.DocLanes;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -63,6 +64,22 @@ public abstract class Matcher {
             if (matches(docs[i]) == wanted) docs[kept++] = docs[i];
         }
         return kept;
+    }
+
+    /** Whether to {@link #mark} documents costs no more than to sift them. */
+    boolean marksQuickly() {
+        return false;
+    }
+
+    /** Adds the {@linkplain DocLanes marks} of the ascending documents that match. */
+    void mark(int[] docs, int size, long[] marks) throws IOException {
+        int[] passed = Arrays.copyOf(docs, size + 1);
+        passed[keep(passed, size)] = -1;
+        for (int i = 0, next = 0; i < size; i++) {
+            long same = (Integer.toUnsignedLong(docs[i] ^ passed[next]) - 1) >>> 63;
+            marks[i >>> 6] |= same << i;
+            next += (int) same;
+        }
     }
 
     static void sortByRoughCost(List<Matcher> matchers) throws IOException {

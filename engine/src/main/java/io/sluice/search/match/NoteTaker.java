@@ -31,7 +31,7 @@ final class NoteTaker {
 
     @FunctionalInterface
     private interface Judge {
-        /** Makes a bit for each of so many ascending documents. */
+        /** As {@link Matcher#mark}. */
         void mark(int[] docs, int size, long[] verdicts) throws IOException;
     }
 
@@ -64,30 +64,29 @@ final class NoteTaker {
     Block verdicts(Condition condition, NoteKey noteKey) throws IOException {
         Object name = noteKey.name;
         if (name == null) return null;
-        int slot = notes.slotOf(name);
-        if (notes.answers(slot, name, touched) instanceof Block known) return known;
-        if (!isDue(slot, noteKey.isAmendable())) return null;
-        return keepVerdicts(slot, name, judgeOf(condition), noteKey.isAmendable(), noteKey.bytes());
+        if (notes.answers(name, touched) instanceof Block known) return known;
+ if (!isDue(name, noteKey.isAmendable())) return null;
+        return keepVerdicts( name, condition.open(segment, POSTINGS_AT_ONCE)::mark, noteKey.isAmendable(), noteKey.bytes());
     }
 
     @Nullable
     Block live() throws IOException {
-        int slot = notes.slotOf(LIVE);
-        if (notes.answers(slot, LIVE, touched) instanceof Block known) return known;
-        if (!isDue(slot, true)) return null;
-        return keepVerdicts(slot, LIVE, this::markLive, true, 0);
+        if (notes.answers(LIVE, touched) instanceof Block known) return known;
+ if (!isDue(LIVE, true)) return null;
+        return keepVerdicts( LIVE, this::markLive, true, 0);
     }
 
-    private @Nullable Block keepVerdicts(int slot, Object name, Judge judge, boolean amendable, long bytesOfName)
+    private @Nullable Block keepVerdicts(Object name, Judge judge, boolean amendable, long bytesOfName)
             throws IOException {
         long bytes = (long) Long.BYTES * FixedBitSet.bits2words(docs.size());
         Block made = term.build(bytes, memory -> judge(judge, memory.allocate(bytes)));
         return made == null
                 ? null
-                : keep(slot, name, made, amendable, new Footprint(BYTES_A_NOTE + bytesOfName, made.bytes()));
+                : keep( name, made, amendable, new Footprint(BYTES_A_NOTE + bytesOfName, made.bytes()));
     }
 
-    private boolean isDue(int slot, boolean amendable) throws IOException {
+    private boolean isDue(Object name, boolean amendable) throws IOException {
+ int slot = notes.slotOf(name);
         if (notes.takeIfDue(slot) && (!amendable || followsChanges())) return true;
         lacked = slot;
         return false;
@@ -96,14 +95,14 @@ final class NoteTaker {
     @Nullable
     Grades grades(String field, SegmentColumns columns) throws IOException {
         Object name = new GradesOf(field);
-        int slot = notes.slotOf(name);
-        if (notes.answers(slot, name, touched) instanceof Grades known) return known;
+        if (notes.answers(name, touched) instanceof Grades known) return known;
+ int slot = notes.slotOf(name);
         PackedNumbers column = notes.takeIfDue(slot) ? columns.numbers(segment.reader(), field, 0) : null;
 
         Grades made = column != null && followsChanges()
                 ? term.build(docs.size(), memory -> new Grades(memory, docs, column))
                 : null;
-        if (made != null) return keep(slot, name, made, true, made.footprint());
+        if (made != null) return keep( name, made, true, made.footprint());
         lacked = slot;
         return null;
     }
@@ -113,8 +112,8 @@ final class NoteTaker {
         return touched != null;
     }
 
-    private <T> T keep(int slot, Object name, T answers, boolean amendable, Footprint size) {
-        notes.keep(slot, name, answers, amendable ? touched : null, size);
+    private <T> T keep(Object name, T answers, boolean amendable, Footprint size) {
+        notes.keep( name, answers, amendable ? touched : null, size);
         term.onNoted(size);
         return answers;
     }
@@ -125,53 +124,17 @@ final class NoteTaker {
         for (int first = 0; first < docs.size(); first += POSTINGS_AT_ONCE) {
             some.clear();
             docs.list(first, Math.min(docs.size(), first + POSTINGS_AT_ONCE), some);
-            judge.mark(some.ints(), some.length(), words);
+            Arrays.fill(words, 0);
+ judge.mark(some.ints(), some.length(), words);
             verdicts.write(first / Byte.SIZE, words, FixedBitSet.bits2words(some.length()));
         }
         return verdicts;
-    }
-
-    private Judge judgeOf(Condition condition) throws IOException {
-        HeldDocs held = condition instanceof Condition.HasTerm has && !has.rulesOut(segment)
-                ? has.term().docs(segment, 0)
-                : null;
-        FixedBitSet bits = held == null ? null : held.bits();
-        if (bits != null) return (some, size, verdicts) -> markSet(bits.getBits(), some, size, verdicts);
-        Matcher matcher = condition.open(segment, POSTINGS_AT_ONCE);
-        return (some, size, verdicts) -> {
-            int[] passed = ScanBuffers.ofThisThread().spare(size + 1);
-            System.arraycopy(some, 0, passed, 0, size);
-            passed[matcher.keep(passed, size)] = -1;
-            mark(some, size, passed, verdicts);
-        };
-    }
-
-    private static void markSet(long[] bits, int[] some, int size, long[] verdicts) {
-        for (int from = 0; from < size; from += Long.SIZE) {
-            long word = 0;
-            for (int i = from; i < Math.min(size, from + Long.SIZE); i++)
-                word |= ((bits[some[i] >>> 6] >>> some[i]) & 1) << i;
-            verdicts[from / Long.SIZE] = word;
-        }
     }
 
     private void markLive(int[] some, int size, long[] verdicts) {
         Arrays.fill(verdicts, 0, FixedBitSet.bits2words(size), -1);
         for (int i = 0; i < size; i++) {
             if (!position.isLive(some[i])) verdicts[i / Long.SIZE] ^= 1L << i;
-        }
-    }
-
-    /** Those that passed are some of all, and end with -1. */
-    private static void mark(int[] all, int size, int[] passed, long[] verdicts) {
-        for (int from = 0, next = 0; from < size; from += Long.SIZE) {
-            long word = 0;
-            for (int i = from; i < Math.min(size, from + Long.SIZE); i++) {
-                long same = (Integer.toUnsignedLong(all[i] ^ passed[next]) - 1) >>> 63;
-                word |= same << i;
-                next += (int) same;
-            }
-            verdicts[from / Long.SIZE] = word;
         }
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.search.match;
 
+import org.apache.lucene.util.ArrayUtil;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.Thresholds;
 import java.io.IOException;
@@ -75,9 +76,10 @@ public final class Scan {
             IntsRef found = step(SHORT_STEP);
             int taken = batch.fill(found.ints, 0, found.length);
             if (taken == found.length) continue;
-            waiting = Arrays.copyOfRange(found.ints, taken, found.length);
             nextWaiting = 0;
-            endOfWaiting = waiting.length;
+ endOfWaiting = found.length - taken;
+ waiting = ArrayUtil.growNoCopy(waiting, endOfWaiting);
+ System.arraycopy(found.ints, taken, waiting, 0, endOfWaiting);
         }
         checkCancelled.run();
         return batch.size() > 0;

@@ -22,6 +22,7 @@ final class ScanBuffers {
     final IntsRefBuilder sifted = new IntsRefBuilder();
 
     private IntsRefBuilder found = new IntsRefBuilder();
+    private IntsRefBuilder listed = new IntsRefBuilder();
     private int[] spare = {};
 
     private ScanBuffers() {}
@@ -35,6 +36,12 @@ final class ScanBuffers {
         if (found.ints().length > MOST_KEPT) found = new IntsRefBuilder();
         found.clear();
         return found;
+    }
+
+    /** Room for a segment's part of a {@link MatchList}. */
+    IntsRefBuilder listed() {
+        if (listed.ints().length > 4 * MOST_KEPT) listed = new IntsRefBuilder();
+        return listed;
     }
 
     int[] spare(int length) {

@@ -86,6 +86,23 @@ final class TermMatcher extends Matcher {
     }
 
     @Override
+    boolean marksQuickly() {
+        return true;
+    }
+
+    @Override
+    void mark(int[] docs, int size, long[] marks) throws IOException {
+        HeldDocs own = inMemory((long) POSTINGS_A_SKIP * size);
+        if (own != null) {
+            own.mark(docs, size, marks);
+            return;
+        }
+        for (int i = 0; i < size; i++) {
+            if ((marks[i >>> 6] & 1L << i) == 0 && fileFrom(docs[i]).docID() == docs[i]) marks[i >>> 6] |= 1L << i;
+        }
+    }
+
+    @Override
     int addTo(FixedBitSet window, int from, int to) throws IOException {
         HeldDocs docs = inMemory(postingsAmong(to - from));
         if (docs != null) return docs.addTo(window, from, to);

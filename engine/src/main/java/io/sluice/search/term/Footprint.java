@@ -7,4 +7,8 @@ public record Footprint(long heapBytes, long offHeapBytes) {
     Footprint plus(Footprint other) {
         return new Footprint(heapBytes + other.heapBytes, offHeapBytes + other.offHeapBytes);
     }
+
+    Footprint minus(Footprint other) {
+        return new Footprint(heapBytes - other.heapBytes, offHeapBytes - other.offHeapBytes);
+    }
 }

@@ -78,24 +78,32 @@ public final class HeldDocs {
 
     /** They are ascending. */
     boolean hasAny(int[] docs, int size) {
-        return size > 0 && (has(docs[0]) || sift(Arrays.copyOf(docs, size), size, true) > 0);
+        long[] marks = PostingsBuffer.ofThisThread().noMarks(size);
+        mark(docs, size, marks);
+        for (int i = 0; i < FixedBitSet.bits2words(size); i++) {
+            if (marks[i] != 0) return true;
+        }
+        return false;
     }
 
     /** Keeps the ascending documents that have the term, or those that lack it, and returns how many they are. */
     public int sift(int[] docs, int size, boolean wanted) {
-        if (list == null) return siftByBits(bits.getBits(), docs, size, wanted);
-        int[] places = PostingsBuffer.ofThisThread().places;
-        int flip = wanted ? 1 : 0;
-        int kept = 0;
-        for (int from = 0; from < size; from += PostingsBuffer.SIZE) {
-            int count = Math.min(PostingsBuffer.SIZE, size - from);
-            list.findAscending(docs, from, count, places);
-            for (int i = 0; i < count; i++) {
-                docs[kept] = docs[from + i];
-                kept += (places[i] >>> 31) ^ flip;
-            }
+        long[] marks = PostingsBuffer.ofThisThread().noMarks(size);
+        mark(docs, size, marks);
+        return DocLanes.keep(docs, size, marks, wanted);
+    }
+
+    /** Adds the {@linkplain DocLanes marks} of the ascending documents that have the term. */
+    public void mark(int[] docs, int size, long[] marks) {
+        if (list == null) {
+            DocLanes.markSet(bits.getBits(), docs, size, marks);
+            return;
         }
-        return kept;
+        PostingsBuffer found = PostingsBuffer.ofThisThread();
+        for (int from = 0; from < size; from += PostingsBuffer.SIZE) {
+            int count = list.intersect(docs, from, Math.min(size, from + PostingsBuffer.SIZE), found);
+            for (int i = 0; i < count; i++) marks[found.owners[i] >>> 6] |= 1L << found.owners[i];
+        }
     }
 
     /** Appends those from one document up to another. */
@@ -111,18 +119,6 @@ public final class HeldDocs {
             return to;
         }
         return list.addTo(window, from, to);
-    }
-
-    /** No branch depends on a bit, so the cache misses overlap. */
-    private static int siftByBits(long[] words, int[] docs, int size, boolean wanted) {
-        int flip = wanted ? 0 : 1;
-        int kept = 0;
-        for (int i = 0; i < size; i++) {
-            int doc = docs[i];
-            docs[kept] = doc;
-            kept += ((int) (words[doc >>> 6] >>> doc) & 1) ^ flip;
-        }
-        return kept;
     }
 
     private static void listBits(long[] words, int from, int to, IntsRefBuilder out) {

@@ -101,16 +101,9 @@ public final class HeldImpacts {
         int[] owners = postingsBuffer.owners;
         Arrays.fill(scores, 0, size, absent);
         for (int from = 0; from < size; from += PostingsBuffer.SIZE) {
-            int asked = Math.min(PostingsBuffer.SIZE, size - from);
-            find(wanted, from, asked, places);
-            int count = 0;
-            for (int i = 0; i < asked; i++) {
-                int place = places[i];
-                places[count] = place;
-                owners[count] = from + i;
-                count += ~place >>> 31;
-            }
-            unpack(places, count, postingsBuffer.freqs, postingsBuffer.norms);
+            int count = intersect(wanted, from, Math.min(size, from + PostingsBuffer.SIZE), postingsBuffer);
+ if (count == 0) continue;
+unpack(places, count, postingsBuffer.freqs, postingsBuffer.norms);
             scoring.score(count, postingsBuffer.freqs, postingsBuffer.norms, postingsBuffer.freqs);
             for (int i = 0; i < count; i++) scores[owners[i]] = postingsBuffer.freqs[i];
         }
@@ -124,20 +117,26 @@ public final class HeldImpacts {
         }
     }
 
-    /** As {@link PostingList#find}. */
-    private void find(int[] wanted, int from, int count, int[] places) {
+    /** As {@link PostingList#intersect}. */
+    private int intersect(int[] wanted, int from, int to, PostingsBuffer found) {
         PostingList list = docs.list();
-        if (list != null) {
-            list.findAscending(wanted, from, count, places);
-            return;
-        }
+        if (list != null) return list.intersect(wanted, from, to, found);
         long[] words = Objects.requireNonNull(docs.bits()).getBits();
-        for (int i = 0; i < count; i++) {
-            int doc = wanted[from + i];
+        int[] places = found.places;
+        // Apart from the rest, so that the cache misses overlap.
+        for (int i = from; i < to; i++) {
+            int doc = wanted[i];
             long through = words[doc >>> 6] << ~doc;
-            places[i] = (impacts.getInt(before + (long) Integer.BYTES * (doc >>> 6)) + Long.bitCount(through) - 1)
-                    | (int) (~through >> 63);
+            places[i - from] = (impacts.getInt(before + (long) Integer.BYTES * (doc >>> 6)) + Long.bitCount(through) - 1) | (int) (~through >> 63);
         }
+        int count = 0;
+        for (int i = from; i < to; i++) {
+            int place = places[i - from];
+            places[count] = place;
+            found.owners[count] = i;
+            count += ~place >>> 31;
+        }
+        return count;
     }
 
     /** Makes a bit for each place in so many words of them, which is clear if its score is below the minimum competitive score. */

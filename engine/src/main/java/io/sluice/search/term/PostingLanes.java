@@ -15,7 +15,7 @@ import org.apache.lucene.util.Constants;
 /** The loops over postings that take a vector at a time. Each is a method of its own, since a vector that leaves one becomes an object. */
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing is read after a throw, and a finally would stop inlining.
 final class PostingLanes {
-    private static final VectorShape SHAPE =
+    static final VectorShape SHAPE =
             VectorShape.forBitSize(Math.clamp(IntVector.SPECIES_PREFERRED.vectorBitSize(), 128, 512));
 
     private static final VectorSpecies<Integer> INTS = SHAPE.withLanes(int.class);
@@ -71,12 +71,13 @@ final class PostingLanes {
     }
 
     /**
-     * The same for ascending documents. In an ordered shard most postings are in a few long buckets, where the next document is in
+     * See {@link PostingList#intersect}. In an ordered shard most postings are in a few long buckets, where the next document is in
      * the vector that had the last, or soon after it.
      */
-    static void findAscending(Block list, int buckets, int shift, int[] docs, int from, int count, int[] places) {
-        for (int i = 0, first = 0; i < count; i++) {
-            int doc = docs[from + i];
+    static int intersect(Block list, int buckets, int shift, int[] docs, int from, int to, int[] owners, int[] places) {
+ int found = 0;
+ for (int i = from, first = 0; i < to; i++) {
+ int doc = docs[i];
             int end = entry(list, buckets, (doc >>> shift) + 1);
             first = Math.max(first, entry(list, buckets, doc >>> shift));
             while (end - first > PADDING && low(list, first + PADDING - 1) < (char) doc)
@@ -84,9 +85,12 @@ final class PostingLanes {
             int lane = ShortVector.fromMemorySegment(SHORTS, Block.MEMORY, vectorAt(list, first), Block.ORDER)
                     .compare(VectorOperators.EQ, (short) doc)
                     .firstTrue();
-            places[i] = (first + lane) | (((end - 1 - first - lane) | (PADDING - 1 - lane)) >> 31);
-        }
-        Reference.reachabilityFence(list);
+            owners[found] = i;
+ places[found] = first + lane;
+ found += ((first + lane - end) & (lane - PADDING)) >>> 31;
+ }
+ Reference.reachabilityFence(list);
+ return found;
     }
 
     /** Writes whole documents, each so far from its place. It may write a vector's length past the last. */
@@ -99,6 +103,12 @@ final class PostingLanes {
                     .intoArray(docs, offset + place);
         }
         Reference.reachabilityFence(list);
+    }
+
+    /** As {@link #widen}, for documents that follow each other. */
+    static void countUp(int doc, int[] docs, int from, int to) {
+        IntVector some = IntVector.zero(INTS).addIndex(1);
+        for (int at = from; at < to; at += INTS.length()) some.add(doc + at - from).intoArray(docs, at);
     }
 
     /** Closes up the documents whose bits are set. */

@@ -22,8 +22,10 @@ public final class PostingList {
     /** Unpacking so many postings costs as much as picking one out. */
     private static final int POSTINGS_A_PICK = 48;
 
-    /** Finding so many documents by the directory costs as much as one bisection. */
-    private static final int DOCS_A_SEARCH = 16;
+    /** Finding a document by the directory costs as much as finding so many postings among documents. */
+    private static final int POSTINGS_A_DOC = 2;
+
+    private static final int NO_RUN = -1;
 
     static final int HEAP_BYTES = 40 + Block.HEAP_BYTES;
 
@@ -33,6 +35,9 @@ public final class PostingList {
     private final int size;
     private final int maxDoc;
     private final int shift;
+
+    /** The first document, if each other follows the last. So it is for the term that a shard is ordered by, whose list is then seldom read. */
+    private final int run;
 
     // The offsets of the directories. Each says where every part begins, and then where the last ends.
     private final int buckets;
@@ -60,6 +65,7 @@ public final class PostingList {
         for (int i = 0; i < startsOfChunks.length; i++)
             startsOfChunks[i] = starts[Math.min(starts.length - 1, i << (CHUNK_SHIFT - shift))];
         block.write(chunks, startsOfChunks, startsOfChunks.length);
+        this.run = docs.docID() - storedAt(0) == size - 1 ? storedAt(0) : NO_RUN;
     }
 
     private static int entriesFor(int maxDoc, int shift) {
@@ -99,6 +105,7 @@ public final class PostingList {
 
     /** That of this document, or of the first after it. */
     public int placeOf(int doc) {
+        if (run != NO_RUN) return Math.clamp(doc - run, 0, size);
         if (doc == 0 || doc >= maxDoc) return doc == 0 ? 0 : size;
         int place = search(doc);
         return place < 0 ? ~place : place;
@@ -129,7 +136,12 @@ public final class PostingList {
 
     /** Past the last, the end of the segment. */
     public int docAt(long place) {
-        return place >= size ? maxDoc : (chunkOf((int) place) << CHUNK_SHIFT) | low((int) place);
+        if (place >= size) return maxDoc;
+        return run != NO_RUN ? run + (int) place : storedAt((int) place);
+    }
+
+    private int storedAt(int place) {
+        return (chunkOf(place) << CHUNK_SHIFT) | low(place);
     }
 
     private int chunkOf(int place) {
@@ -144,22 +156,21 @@ public final class PostingList {
         PostingLanes.find(block, buckets, shift, docs, from, count, places);
     }
 
-    /** The same for ascending ones. If it has far fewer among them, as most spellings of a word do, it looks for its own there. */
-    void findAscending(int[] docs, int from, int count, int[] places) {
-        int last = docs[from + count - 1];
-        if ((long) size * (last - docs[from]) / maxDoc * DOCS_A_SEARCH + DOCS_A_SEARCH < count) {
+    /**
+     * Lists which of some ascending documents are here: where each is in its array, and its place. Returns how many they are. It goes
+     * through them or through its own among them, whichever are fewer, so a rare spelling of a word costs next to nothing.
+     */
+    int intersect(int[] docs, int from, int to, PostingsBuffer found) {
+        if (to - from >= 2 * DocLanes.LANES) {
             int first = placeOf(docs[from]);
-            int end = placeOf(last + 1);
-            if (end - first < count / DOCS_A_SEARCH) {
-                Arrays.fill(places, 0, count, -1);
-                for (int place = first; place < end; place++) {
-                    int found = Arrays.binarySearch(docs, from, from + count, docAt(place));
-                    if (found >= 0) places[found - from] = place;
-                }
-                return;
+            int count = placeOf(docs[to - 1] + 1) - first;
+            if (count <= POSTINGS_A_DOC * (to - from)) {
+                found.listed.clear();
+                list(first, first + count, found.listed);
+                return DocLanes.findAmong(found.listed.ints(), count, first, docs, from, to, found.owners, found.places);
             }
         }
-        PostingLanes.findAscending(block, buckets, shift, docs, from, count, places);
+        return PostingLanes.intersect(block, buckets, shift, docs, from, to, found.owners, found.places);
     }
 
     /** Appends the documents from one place up to another. */
@@ -167,12 +178,16 @@ public final class PostingList {
         if (first == end) return;
         int offset = out.length() - first;
         out.grow(offset + end + 2 * Long.SIZE);
-        for (int chunk = chunkOf(first), place = first; place < end; chunk++) {
+        out.setLength(offset + end);
+ if (run != NO_RUN) {
+ PostingLanes.countUp(run + first, out.ints(), offset + first, offset + end);
+ return;
+ }
+ for (int chunk = chunkOf(first), place = first; place < end; chunk++) {
             int next = Math.min(end, startOfChunk(chunk + 1));
             if (next > place) PostingLanes.widen(block, place, next, chunk << CHUNK_SHIFT, out.ints(), offset);
             place = next;
-        }
-        out.setLength(offset + end);
+ }
     }
 
     /** Appends the documents whose places are set in so many words of a mask, which begins at a whole word of places. */
@@ -194,12 +209,12 @@ public final class PostingList {
 
     private void pick(int first, int words, long[] mask, int[] docs, int at) {
         int chunk = chunkOf(first);
-        for (int i = 0; i < words; i++) {
-            for (long rest = mask[i]; rest != 0; rest &= rest - 1) {
+ for (int i = 0; i < words; i++) {
+ for (long rest = mask[i]; rest != 0; rest &= rest - 1) {
                 int place = first + i * Long.SIZE + Long.numberOfTrailingZeros(rest);
                 while (startOfChunk(chunk + 1) <= place) chunk++;
-                docs[at++] = (chunk << CHUNK_SHIFT) | low(place);
-            }
-        }
-    }
+                docs[at++] = run != NO_RUN ? run + place : (chunk << CHUNK_SHIFT) | low(place);
+}
+}
+}
 }

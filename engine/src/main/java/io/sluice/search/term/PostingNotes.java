@@ -1,5 +1,6 @@
 package io.sluice.search.term;
 
+import java.util.Arrays;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.memory.Block;
 import io.sluice.memory.OffHeapMemory;
@@ -13,16 +14,25 @@ import org.jspecify.annotations.Nullable;
  * a note or a count, and nothing else.
  */
 public final class PostingNotes {
-    private static final int SLOTS = 24;
+    /** For the questions that have no note yet. */
+    private static final int SLOTS = 32;
 
-    /** A new question takes a slot with no note, unless so many draws find none. */
-    private static final int DRAWS = 4;
+    /** Enough for the countries, colours and companion words of a much-searched term. With 24, three in five notes replaced another. */
+    private static final int MOST_NOTES = 128;
 
-    private static final int OVERHEAD_BYTES = 560 + Block.HEAP_BYTES;
+    private static final int OVERHEAD_BYTES = 400 + Block.HEAP_BYTES;
 
     /** @param touched says where it may be out of date, or is null if it never is */
-    private record Note(
-            Object question, Object answers, @Nullable ChangedPostings touched, Footprint footprint) {}
+    private record Note(Object question, int hash, Object answers, @Nullable ChangedPostings touched, Footprint footprint) {}
+
+    /** @param hashes of their questions, so that looking for one reads no other */
+    private record Notes(Note[] all, int[] hashes) {
+        static final Notes NONE = of(new Note[0]);
+
+        static Notes of(Note[] all) {
+            return new Notes(all, Arrays.stream(all).mapToInt(Note::hash).toArray());
+        }
+    }
 
     private final PostingList docs;
     private final Footprint own;
@@ -31,7 +41,7 @@ public final class PostingNotes {
     /** For each slot the hash of its question, and then for each what searches have spent on it, in postings. */
     private final int[] asked = new int[2 * SLOTS];
 
-    private final AtomicReferenceArray<@Nullable Note> notes = new AtomicReferenceArray<>(SLOTS);
+    private volatile Notes notes = Notes.NONE;
     private volatile @Nullable ChangedPostings touched;
 
     /** @param ownsList false if that is counted elsewhere */
@@ -58,10 +68,8 @@ public final class PostingNotes {
 
     private synchronized void forget(ChangedPostings worn) {
         if (worn.equals(touched)) touched = null;
-        for (int slot = 0; slot < SLOTS; slot++) {
-            Note note = notes.get(slot);
-            if (note != null && worn.equals(note.touched)) notes.set(slot, null);
-        }
+        notes = Notes.of(Arrays.stream(notes.all).filter(note -> !worn.equals(note.touched)).toArray(Note[]::new));
+ footprint = Arrays.stream(notes.all).map(Note::footprint).reduce(own, Footprint::plus);
     }
 
     /** The same, before a note is made that a change can outdate. It begins to follow changes if it does not yet. */
@@ -72,27 +80,33 @@ public final class PostingNotes {
         return touchedAt(view);
     }
 
-    /** Equal questions have equal answers. */
-    public int slotOf(Object question) {
-        int hash = question.hashCode() | Integer.MIN_VALUE;
-        int slot = 0;
-        for (; slot < SLOTS && asked[slot] != 0; slot++) {
-            if (asked[slot] == hash) return slot;
+    /** Null unless they are noted, and hold for all that the caller's {@link #touchedAt} leaves. Equal questions have equal answers. */
+    public @Nullable Object answers(Object question, @Nullable ChangedPostings known) {
+        Notes now = notes;
+        int hash = question.hashCode();
+        for (int i = 0; i < now.hashes.length; i++) {
+            if (now.hashes[i] != hash) continue;
+            Note note = now.all[i];
+            if ((note.touched == null || note.touched.equals(known)) && note.question.equals(question)) return note.answers;
         }
-        for (int draw = 0; draw < DRAWS && (slot == SLOTS || notes.get(slot) != null); draw++)
-            slot = ThreadLocalRandom.current().nextInt(SLOTS);
-        asked[slot] = hash;
-        asked[SLOTS + slot] = 0;
-        notes.setRelease(slot, null);
-        return slot;
+        return null;
     }
 
-    /** Null unless they are noted, and hold for all that the caller's {@link #touchedAt} leaves. */
-    public @Nullable Object answers(int slot, Object question, @Nullable ChangedPostings known) {
-        Note note = notes.get(slot);
-        return note != null && (note.touched == null || note.touched.equals(known)) && note.question.equals(question)
-                ? note.answers
-                : null;
+    /** Where to count what is spent on a question that has no note. A new one replaces the cheaper of two others. */
+    public int slotOf(Object question) {
+        int hash = question.hashCode() | Integer.MIN_VALUE;
+        int slot = -1;
+        for (int i = SLOTS - 1; i >= 0; i--) {
+            if (asked[i] == hash) return i;
+            if (asked[i] == 0) slot = i;
+        }
+        if (slot < 0) {
+            slot = ThreadLocalRandom.current().nextInt(SLOTS);
+            if (asked[SLOTS + (slot ^ 1)] < asked[SLOTS + slot]) slot ^= 1;
+        }
+        asked[slot] = hash;
+        asked[SLOTS + slot] = 0;
+        return slot;
     }
 
     public void spend(int slot, int postings) {
@@ -102,20 +116,24 @@ public final class PostingNotes {
     /** If true, the caller is to make the note. */
     public boolean takeIfDue(int slot) {
         if (asked[SLOTS + slot] < docs.size()) return false;
-        asked[SLOTS + slot] = 0;
-        return true;
+        asked[slot] = 0;
+ asked[SLOTS + slot] = 0;
+ return true;
     }
 
     /** Tell the term afterwards, with {@link ShardTerm#onNoted}. */
-    public synchronized void keep(
-            int slot, Object question, Object answers, @Nullable ChangedPostings known, Footprint size) {
-        notes.set(slot, new Note(question, answers, known, size));
-        Footprint all = own;
-        for (int i = 0; i < SLOTS; i++) {
-            Note note = notes.get(i);
-            if (note != null) all = all.plus(note.footprint);
-        }
-        footprint = all;
+    public synchronized void keep(Object question, Object answers, @Nullable ChangedPostings known, Footprint size) {
+        Note made = new Note(question, question.hashCode(), answers, known, size);
+        Notes now = notes;
+        int place = 0;
+        while (place < now.all.length && !(now.hashes[place] == made.hash && now.all[place].question.equals(question))) place++;
+        if (place == MOST_NOTES) place = ThreadLocalRandom.current().nextInt(MOST_NOTES);
+        int count = Math.max(now.all.length, place + 1);
+        Notes more = new Notes(Arrays.copyOf(now.all, count), Arrays.copyOf(now.hashes, count));
+        more.all[place] = made;
+        more.hashes[place] = made.hash;
+        footprint = footprint.plus(size).minus(place < now.all.length ? now.all[place].footprint : Footprint.NONE);
+        notes = more;
     }
 
     /** At most. */

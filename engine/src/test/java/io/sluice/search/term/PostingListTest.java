@@ -18,12 +18,12 @@ class PostingListTest {
     private final Random random = new Random(1);
 
     @ParameterizedTest
-    @CsvSource({"1,1,1", "65536,40,1", "65537,3,900", "400000,5,1", "400000,9000,1", "393216,60,200", "900000,3,70000"})
+    @CsvSource({"1,1,1", "65536,40,1", "65537,3,900", "400000,5,1", "400000,9000,1", "393216,60,200", "900000,3,70000", "200000,0,150000"})
     void itAnswersAsAnArrayDoes(int maxDoc, int runs, int longestRun) throws IOException {
         FixedBitSet bits = new FixedBitSet(maxDoc);
         for (int start : random.ints(runs, 0, maxDoc).toArray())
             bits.set(start, Math.min(maxDoc, start + 1 + random.nextInt(longestRun)));
-        bits.set(maxDoc - 1);
+        bits.set(runs == 0 ? maxDoc - longestRun : maxDoc - 1, maxDoc);
         int[] docs = IntStream.range(0, maxDoc).filter(bits::get).toArray();
         PostingList list = new PostingList(
                 new MemoryLedger(1 << 30).offHeap(), new BitSetIterator(bits, docs.length), docs.length, maxDoc);
@@ -47,10 +47,12 @@ class PostingListTest {
                 .sorted()
                 .distinct()
                 .toArray();
-        int[] places = new int[some.length];
-        list.findAscending(some, 0, some.length, places);
-        assertThat(places)
-                .isEqualTo(IntStream.of(some).map(doc -> expected[doc]).toArray());
+        PostingsBuffer found = PostingsBuffer.ofThisThread();
+        int first = random.nextInt(Math.min(3, some.length));
+        int count = list.intersect(some, first, some.length, found);
+        int[] owners = IntStream.range(first, some.length).filter(i -> expected[some[i]] >= 0).toArray();
+        assertThat(Arrays.copyOf(found.owners, count)).isEqualTo(owners);
+        assertThat(Arrays.copyOf(found.places, count)).isEqualTo(IntStream.of(owners).map(i -> expected[some[i]]).toArray());
     }
 
     private static void checkRange(PostingList list, int[] docs, int from, int to) {
