@@ -43,19 +43,15 @@ find_module_jars() {
 
 # Sets compiler and collector to a node's JVM flags. The argument is its heap, or empty for the JVM's default.
 find_flags_of_a_node() {
-  local heap_bytes young_bytes marking_percent
+  local heap_bytes threads young_bytes marking_percent
   # Inlining less halves the compiler's work. Code that is seldom run, such as a replica's for writes, stays compiled.
   compiler=(-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000 -XX:MaxInlineLevel=9 -XX:NmethodSweepActivity=0)
   # Most of a search's code runs once in it, and would stay in its slow, profiling form for minutes.
   compiler+=(-XX:Tier4InvocationThreshold=1000 -XX:Tier4MinInvocationThreshold=200 -XX:Tier4CompileThreshold=3000)
-  # G1 takes a sixth less processor time, but its pauses grow with the caches that a large heap holds. ZGC needs a core to spare.
-  heap_bytes=$("$JAVA_HOME/bin/java" ${1:+"-Xmx$1"} -XX:+PrintFlagsFinal -version 2>/dev/null | awk '$2 == "MaxHeapSize" { print $4 }') || true
-  if ((${heap_bytes:-0} > 8 << 30)) && [[ $OSTYPE != linux* || $(nproc) -ge 4 ]]; then
-    collector=(-XX:+UseZGC)
-    # Its heap is shared memory. Where the host gives that no huge pages, asking would only print a warning.
-    if grep -qsF '[advise]' /sys/kernel/mm/transparent_hugepage/shmem_enabled; then collector+=(-XX:+UseTransparentHugePages); fi
-    return
-  fi
+  # The JVM counts a container's limit on processors, which nproc does not.
+  read -r heap_bytes threads < <("$JAVA_HOME/bin/java" ${1:+"-Xmx$1"} -XX:+UseG1GC -XX:+PrintFlagsFinal -version 2>/dev/null |
+    awk '{ flag[$2] = $4 } END { print flag["MaxHeapSize"], flag["ParallelGCThreads"] }') || true
+  # ZGC and Shenandoah cost a search a fifth to a third more (journal/off-heap.md).
   # A pause takes about as long however small the young generation is, so G1 gets the whole heap and a goal that it meets.
   collector=(-XX:+UseG1GC -XX:InitialRAMPercentage=100 -XX:MaxHeapFreeRatio=100 -XX:MaxGCPauseMillis=50)
   # What outlives two pauses is in a cache, and would be copied fifteen times.
@@ -64,7 +60,7 @@ find_flags_of_a_node() {
   collector+=(-XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=35)
   if [[ $OSTYPE != linux* || -z $heap_bytes ]]; then return; fi
   # That much lasts a busy core some seconds. More would only take memory from the index's files.
-  young_bytes=$(($(nproc) << 28))
+  young_bytes=$((threads << 28))
   young_bytes=$((young_bytes < heap_bytes / 2 ? young_bytes : heap_bytes / 2))
   collector+=("-XX:MaxNewSize=$young_bytes" -XX:+UseTransparentHugePages)
   # Caches alone can pass 35%. Marking waits for what a smaller young generation leaves free (journal/one-trip-facets.md).

@@ -29,6 +29,8 @@ public final class HeapCache<K, V> implements CacheRoom.Member {
     /** Guarded by {@link CacheRoom}. */
     private long allowedBytes;
 
+    private volatile boolean halfFull;
+
     HeapCache(
             MemoryLedger ledger,
             String name,
@@ -97,7 +99,14 @@ public final class HeapCache<K, V> implements CacheRoom.Member {
 
     @Override
     public long usedBytes() {
-        return eviction.weightedSize().orElseThrow();
+        long bytes = eviction.weightedSize().orElseThrow();
+        halfFull = bytes >= limitBytes / 2;
+        return bytes;
+    }
+
+    /** As it was when the caches' room was last divided. It takes no lock. */
+    public boolean isHalfFull() {
+        return halfFull;
     }
 
     private void settle() {

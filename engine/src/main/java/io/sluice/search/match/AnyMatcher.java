@@ -1,8 +1,8 @@
 package io.sluice.search.match;
 
-import java.util.Arrays;
 import io.sluice.search.term.DocLanes;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.ArrayUtil;
@@ -110,7 +110,7 @@ final class AnyMatcher extends Matcher {
             member.list(from, to, out);
             if (second == first || second == out.length()) continue;
             int[] room = ScanBuffers.ofThisThread().spare(out.length() - first);
- out.setLength(DocLists.unite(out.ints(), first, second, out.length(), room));
+            out.setLength(DocLists.unite(out.ints(), first, second, out.length(), room));
         }
     }
 }

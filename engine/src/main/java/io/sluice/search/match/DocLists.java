@@ -1,9 +1,8 @@
 package io.sluice.search.match;
 
-import io.sluice.search.term.DocLanes;
 import io.sluice.index.reader.Position;
+import io.sluice.search.term.DocLanes;
 import java.util.Arrays;
-import java.util.List;
 import org.apache.lucene.util.VectorUtil;
 
 /** Documents in the first places of an array. */

@@ -1,13 +1,12 @@
 package io.sluice.search.match;
 
-import org.apache.lucene.util.IntsRefBuilder;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IntsRef;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** Every live match of a condition in one shard. Immutable. */
@@ -56,7 +55,7 @@ public final class MatchList {
             }
             Scan scan = new Scan(condition, segment, 0, segment.reader().maxDoc(), checkCancelled);
             int size = 0;
-            
+
             while (scan.reached() < segment.reader().maxDoc()) {
                 IntsRef some = scan.step(postings);
                 postings = Math.min(2 * postings, Scan.LONG_STEP);
@@ -66,7 +65,7 @@ public final class MatchList {
                 if (found > most || (found >= SAMPLE && expected > most && bound(condition, segments) > most))
                     return null;
                 docs.grow(size + some.length);
- System.arraycopy(some.ints, 0, docs.ints(), size, some.length);
+                System.arraycopy(some.ints, 0, docs.ints(), size, some.length);
                 size += some.length;
             }
             if (size > 0) bySegment[segment.ord] = Arrays.copyOf(docs.ints(), size);

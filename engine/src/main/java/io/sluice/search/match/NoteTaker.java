@@ -8,7 +8,6 @@ import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.term.ChangedPostings;
 import io.sluice.search.term.Footprint;
 import io.sluice.search.term.Grades;
-import io.sluice.search.term.HeldDocs;
 import io.sluice.search.term.PostingList;
 import io.sluice.search.term.PostingNotes;
 import io.sluice.search.term.ShardTerm;
@@ -65,15 +64,16 @@ final class NoteTaker {
         Object name = noteKey.name;
         if (name == null) return null;
         if (notes.answers(name, touched) instanceof Block known) return known;
- if (!isDue(name, noteKey.isAmendable())) return null;
-        return keepVerdicts( name, condition.open(segment, POSTINGS_AT_ONCE)::mark, noteKey.isAmendable(), noteKey.bytes());
+        if (!isDue(name, noteKey.isAmendable())) return null;
+        return keepVerdicts(
+                name, condition.open(segment, POSTINGS_AT_ONCE)::mark, noteKey.isAmendable(), noteKey.bytes());
     }
 
     @Nullable
     Block live() throws IOException {
         if (notes.answers(LIVE, touched) instanceof Block known) return known;
- if (!isDue(LIVE, true)) return null;
-        return keepVerdicts( LIVE, this::markLive, true, 0);
+        if (!isDue(LIVE, true)) return null;
+        return keepVerdicts(LIVE, this::markLive, true, 0);
     }
 
     private @Nullable Block keepVerdicts(Object name, Judge judge, boolean amendable, long bytesOfName)
@@ -82,11 +82,11 @@ final class NoteTaker {
         Block made = term.build(bytes, memory -> judge(judge, memory.allocate(bytes)));
         return made == null
                 ? null
-                : keep( name, made, amendable, new Footprint(BYTES_A_NOTE + bytesOfName, made.bytes()));
+                : keep(name, made, amendable, new Footprint(BYTES_A_NOTE + bytesOfName, made.bytes()));
     }
 
     private boolean isDue(Object name, boolean amendable) throws IOException {
- int slot = notes.slotOf(name);
+        int slot = notes.slotOf(name);
         if (notes.takeIfDue(slot) && (!amendable || followsChanges())) return true;
         lacked = slot;
         return false;
@@ -96,13 +96,13 @@ final class NoteTaker {
     Grades grades(String field, SegmentColumns columns) throws IOException {
         Object name = new GradesOf(field);
         if (notes.answers(name, touched) instanceof Grades known) return known;
- int slot = notes.slotOf(name);
+        int slot = notes.slotOf(name);
         PackedNumbers column = notes.takeIfDue(slot) ? columns.numbers(segment.reader(), field, 0) : null;
 
         Grades made = column != null && followsChanges()
                 ? term.build(docs.size(), memory -> new Grades(memory, docs, column))
                 : null;
-        if (made != null) return keep( name, made, true, made.footprint());
+        if (made != null) return keep(name, made, true, made.footprint());
         lacked = slot;
         return null;
     }
@@ -113,7 +113,7 @@ final class NoteTaker {
     }
 
     private <T> T keep(Object name, T answers, boolean amendable, Footprint size) {
-        notes.keep( name, answers, amendable ? touched : null, size);
+        notes.keep(name, answers, amendable ? touched : null, size);
         term.onNoted(size);
         return answers;
     }
@@ -125,7 +125,7 @@ final class NoteTaker {
             some.clear();
             docs.list(first, Math.min(docs.size(), first + POSTINGS_AT_ONCE), some);
             Arrays.fill(words, 0);
- judge.mark(some.ints(), some.length(), words);
+            judge.mark(some.ints(), some.length(), words);
             verdicts.write(first / Byte.SIZE, words, FixedBitSet.bits2words(some.length()));
         }
         return verdicts;

@@ -1,12 +1,12 @@
 package io.sluice.search.match;
 
-import org.apache.lucene.util.ArrayUtil;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.Thresholds;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntsRef;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -77,9 +77,9 @@ public final class Scan {
             int taken = batch.fill(found.ints, 0, found.length);
             if (taken == found.length) continue;
             nextWaiting = 0;
- endOfWaiting = found.length - taken;
- waiting = ArrayUtil.growNoCopy(waiting, endOfWaiting);
- System.arraycopy(found.ints, taken, waiting, 0, endOfWaiting);
+            endOfWaiting = found.length - taken;
+            waiting = ArrayUtil.growNoCopy(waiting, endOfWaiting);
+            System.arraycopy(found.ints, taken, waiting, 0, endOfWaiting);
         }
         checkCancelled.run();
         return batch.size() > 0;

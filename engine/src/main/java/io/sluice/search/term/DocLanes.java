@@ -35,7 +35,8 @@ public final class DocLanes {
                 found = some.lanewise(VectorOperators.LSHR, 5)
                         .selectFrom(
                                 LongVector.fromArray(LONGS, bits, firstWord).reinterpretAsInts(),
-                                LongVector.fromArray(LONGS, bits, firstWord + LONGS.length()).reinterpretAsInts())
+                                LongVector.fromArray(LONGS, bits, firstWord + LONGS.length())
+                                        .reinterpretAsInts())
                         .lanewise(VectorOperators.LSHR, some)
                         .and(1)
                         .compare(VectorOperators.NE, 0)
@@ -43,7 +44,7 @@ public final class DocLanes {
             } else {
                 // No branch depends on a bit, so the cache misses overlap.
                 for (int i = Math.min(size, from + LANES) - 1; i >= from; i--)
-                    found = found << 1 | (bits[docs[i] >>> 6] >>> docs[i]) & 1;
+                    found = (found << 1) | ((bits[docs[i] >>> 6] >>> docs[i]) & 1);
             }
             marks[from >>> 6] |= found << from;
         }
@@ -72,7 +73,8 @@ public final class DocLanes {
      * Looks for each posting among at least a vector of documents, of which the last is no lower than any. The first posting has this
      * place. See {@link PostingList#intersect} for the rest.
      */
-    static int findAmong(int[] postings, int count, int place, int[] docs, int from, int to, int[] owners, int[] places) {
+    static int findAmong(
+            int[] postings, int count, int place, int[] docs, int from, int to, int[] owners, int[] places) {
         int found = 0;
         for (int i = 0, at = from; i < count; i++) {
             int doc = postings[i];

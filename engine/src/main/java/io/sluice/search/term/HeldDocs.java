@@ -3,7 +3,6 @@ package io.sluice.search.term;
 import io.sluice.memory.OffHeapMemory;
 import io.sluice.search.column.Thresholds;
 import java.io.IOException;
-import java.util.Arrays;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.util.BitSetIterator;
 import org.apache.lucene.util.FixedBitSet;

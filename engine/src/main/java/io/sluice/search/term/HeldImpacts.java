@@ -102,8 +102,8 @@ public final class HeldImpacts {
         Arrays.fill(scores, 0, size, absent);
         for (int from = 0; from < size; from += PostingsBuffer.SIZE) {
             int count = intersect(wanted, from, Math.min(size, from + PostingsBuffer.SIZE), postingsBuffer);
- if (count == 0) continue;
-unpack(places, count, postingsBuffer.freqs, postingsBuffer.norms);
+            if (count == 0) continue;
+            unpack(places, count, postingsBuffer.freqs, postingsBuffer.norms);
             scoring.score(count, postingsBuffer.freqs, postingsBuffer.norms, postingsBuffer.freqs);
             for (int i = 0; i < count; i++) scores[owners[i]] = postingsBuffer.freqs[i];
         }
@@ -127,7 +127,9 @@ unpack(places, count, postingsBuffer.freqs, postingsBuffer.norms);
         for (int i = from; i < to; i++) {
             int doc = wanted[i];
             long through = words[doc >>> 6] << ~doc;
-            places[i - from] = (impacts.getInt(before + (long) Integer.BYTES * (doc >>> 6)) + Long.bitCount(through) - 1) | (int) (~through >> 63);
+            places[i - from] =
+                    (impacts.getInt(before + (long) Integer.BYTES * (doc >>> 6)) + Long.bitCount(through) - 1)
+                            | (int) (~through >> 63);
         }
         int count = 0;
         for (int i = from; i < to; i++) {

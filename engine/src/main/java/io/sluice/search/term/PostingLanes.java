@@ -29,6 +29,8 @@ final class PostingLanes {
     /** How far it may read past the last posting. */
     static final int PADDING = SHORTS.length();
 
+    static final int POSTINGS_A_LINE = 32;
+
     private static final int LEAP = 8 * PADDING;
 
     /** Of a node of the tree that {@link #descend} searches. */
@@ -75,9 +77,9 @@ final class PostingLanes {
      * the vector that had the last, or soon after it.
      */
     static int intersect(Block list, int buckets, int shift, int[] docs, int from, int to, int[] owners, int[] places) {
- int found = 0;
- for (int i = from, first = 0; i < to; i++) {
- int doc = docs[i];
+        int found = 0;
+        for (int i = from, first = 0; i < to; i++) {
+            int doc = docs[i];
             int end = entry(list, buckets, (doc >>> shift) + 1);
             first = Math.max(first, entry(list, buckets, doc >>> shift));
             while (end - first > PADDING && low(list, first + PADDING - 1) < (char) doc)
@@ -86,11 +88,34 @@ final class PostingLanes {
                     .compare(VectorOperators.EQ, (short) doc)
                     .firstTrue();
             owners[found] = i;
- places[found] = first + lane;
- found += ((first + lane - end) & (lane - PADDING)) >>> 31;
- }
- Reference.reachabilityFence(list);
- return found;
+            places[found] = first + lane;
+            found += ((first + lane - end) & (lane - PADDING)) >>> 31;
+        }
+        Reference.reachabilityFence(list);
+        return found;
+    }
+
+    /** Reads about where each document would be. No read waits for another, so their cache misses overlap, as those of a search cannot. */
+    static void fetch(Block list, int buckets, int shift, int[] docs, int from, int to) {
+        int seen = 0;
+        for (int i = from; i < to; i++) {
+            int start = entry(list, buckets, docs[i] >>> shift);
+            long length = (long) entry(list, buckets, (docs[i] >>> shift) + 1) - start;
+            seen += low(list, start + (int) ((length * (docs[i] & ~(-1 << shift))) >>> shift)) & 1;
+        }
+        use(seen);
+    }
+
+    /** Likewise for each line from one place up to another. */
+    static void fetch(Block list, int first, int end) {
+        int seen = 0;
+        for (int place = first; place < end; place += POSTINGS_A_LINE) seen += low(list, place) & 1;
+        use(seen);
+    }
+
+    /** The compiler would drop reads that decide nothing. */
+    private static void use(int seen) {
+        if (seen < 0) throw new AssertionError();
     }
 
     /** Writes whole documents, each so far from its place. It may write a vector's length past the last. */
@@ -108,7 +133,8 @@ final class PostingLanes {
     /** As {@link #widen}, for documents that follow each other. */
     static void countUp(int doc, int[] docs, int from, int to) {
         IntVector some = IntVector.zero(INTS).addIndex(1);
-        for (int at = from; at < to; at += INTS.length()) some.add(doc + at - from).intoArray(docs, at);
+        for (int at = from; at < to; at += INTS.length())
+            some.add(doc + at - from).intoArray(docs, at);
     }
 
     /** Closes up the documents whose bits are set. */

@@ -3,7 +3,6 @@ package io.sluice.search.term;
 import io.sluice.memory.Block;
 import io.sluice.memory.OffHeapMemory;
 import java.io.IOException;
-import java.util.Arrays;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IntsRefBuilder;
@@ -161,15 +160,16 @@ public final class PostingList {
      * through them or through its own among them, whichever are fewer, so a rare spelling of a word costs next to nothing.
      */
     int intersect(int[] docs, int from, int to, PostingsBuffer found) {
-        if (to - from >= 2 * DocLanes.LANES) {
-            int first = placeOf(docs[from]);
-            int count = placeOf(docs[to - 1] + 1) - first;
-            if (count <= POSTINGS_A_DOC * (to - from)) {
-                found.listed.clear();
-                list(first, first + count, found.listed);
-                return DocLanes.findAmong(found.listed.ints(), count, first, docs, from, to, found.owners, found.places);
-            }
+        boolean many = to - from >= 2 * DocLanes.LANES;
+        int first = many ? placeOf(docs[from]) : 0;
+        int count = (many ? placeOf(docs[to - 1] + 1) : size) - first;
+        if (many && count <= POSTINGS_A_DOC * (to - from)) {
+            found.listed.clear();
+            list(first, first + count, found.listed);
+            return DocLanes.findAmong(found.listed.ints(), count, first, docs, from, to, found.owners, found.places);
         }
+        if (count <= PostingLanes.POSTINGS_A_LINE * (to - from)) PostingLanes.fetch(block, first, first + count);
+        else PostingLanes.fetch(block, buckets, shift, docs, from, to);
         return PostingLanes.intersect(block, buckets, shift, docs, from, to, found.owners, found.places);
     }
 
@@ -179,15 +179,15 @@ public final class PostingList {
         int offset = out.length() - first;
         out.grow(offset + end + 2 * Long.SIZE);
         out.setLength(offset + end);
- if (run != NO_RUN) {
- PostingLanes.countUp(run + first, out.ints(), offset + first, offset + end);
- return;
- }
- for (int chunk = chunkOf(first), place = first; place < end; chunk++) {
+        if (run != NO_RUN) {
+            PostingLanes.countUp(run + first, out.ints(), offset + first, offset + end);
+            return;
+        }
+        for (int chunk = chunkOf(first), place = first; place < end; chunk++) {
             int next = Math.min(end, startOfChunk(chunk + 1));
             if (next > place) PostingLanes.widen(block, place, next, chunk << CHUNK_SHIFT, out.ints(), offset);
             place = next;
- }
+        }
     }
 
     /** Appends the documents whose places are set in so many words of a mask, which begins at a whole word of places. */
@@ -209,12 +209,12 @@ public final class PostingList {
 
     private void pick(int first, int words, long[] mask, int[] docs, int at) {
         int chunk = chunkOf(first);
- for (int i = 0; i < words; i++) {
- for (long rest = mask[i]; rest != 0; rest &= rest - 1) {
+        for (int i = 0; i < words; i++) {
+            for (long rest = mask[i]; rest != 0; rest &= rest - 1) {
                 int place = first + i * Long.SIZE + Long.numberOfTrailingZeros(rest);
                 while (startOfChunk(chunk + 1) <= place) chunk++;
                 docs[at++] = run != NO_RUN ? run + place : (chunk << CHUNK_SHIFT) | low(place);
-}
-}
-}
+            }
+        }
+    }
 }

@@ -1,11 +1,10 @@
 package io.sluice.search.term;
 
-import java.util.Arrays;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.memory.Block;
 import io.sluice.memory.OffHeapMemory;
+import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,12 @@ public final class PostingNotes {
     private static final int OVERHEAD_BYTES = 400 + Block.HEAP_BYTES;
 
     /** @param touched says where it may be out of date, or is null if it never is */
-    private record Note(Object question, int hash, Object answers, @Nullable ChangedPostings touched, Footprint footprint) {}
+    private record Note(
+            Object question,
+            int hash,
+            Object answers,
+            @Nullable ChangedPostings touched,
+            Footprint footprint) {}
 
     /** @param hashes of their questions, so that looking for one reads no other */
     private record Notes(Note[] all, int[] hashes) {
@@ -68,8 +72,10 @@ public final class PostingNotes {
 
     private synchronized void forget(ChangedPostings worn) {
         if (worn.equals(touched)) touched = null;
-        notes = Notes.of(Arrays.stream(notes.all).filter(note -> !worn.equals(note.touched)).toArray(Note[]::new));
- footprint = Arrays.stream(notes.all).map(Note::footprint).reduce(own, Footprint::plus);
+        notes = Notes.of(Arrays.stream(notes.all)
+                .filter(note -> !worn.equals(note.touched))
+                .toArray(Note[]::new));
+        footprint = Arrays.stream(notes.all).map(Note::footprint).reduce(own, Footprint::plus);
     }
 
     /** The same, before a note is made that a change can outdate. It begins to follow changes if it does not yet. */
@@ -87,7 +93,8 @@ public final class PostingNotes {
         for (int i = 0; i < now.hashes.length; i++) {
             if (now.hashes[i] != hash) continue;
             Note note = now.all[i];
-            if ((note.touched == null || note.touched.equals(known)) && note.question.equals(question)) return note.answers;
+            if ((note.touched == null || note.touched.equals(known)) && note.question.equals(question))
+                return note.answers;
         }
         return null;
     }
@@ -117,8 +124,8 @@ public final class PostingNotes {
     public boolean takeIfDue(int slot) {
         if (asked[SLOTS + slot] < docs.size()) return false;
         asked[slot] = 0;
- asked[SLOTS + slot] = 0;
- return true;
+        asked[SLOTS + slot] = 0;
+        return true;
     }
 
     /** Tell the term afterwards, with {@link ShardTerm#onNoted}. */
@@ -126,7 +133,8 @@ public final class PostingNotes {
         Note made = new Note(question, question.hashCode(), answers, known, size);
         Notes now = notes;
         int place = 0;
-        while (place < now.all.length && !(now.hashes[place] == made.hash && now.all[place].question.equals(question))) place++;
+        while (place < now.all.length && !(now.hashes[place] == made.hash && now.all[place].question.equals(question)))
+            place++;
         if (place == MOST_NOTES) place = ThreadLocalRandom.current().nextInt(MOST_NOTES);
         int count = Math.max(now.all.length, place + 1);
         Notes more = new Notes(Arrays.copyOf(now.all, count), Arrays.copyOf(now.hashes, count));

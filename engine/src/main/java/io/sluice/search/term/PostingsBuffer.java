@@ -1,8 +1,9 @@
 package io.sluice.search.term;
 
-import org.apache.lucene.util.FixedBitSet;
 import java.util.Arrays;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IntsRefBuilder;
+
 /** One thread's room for some postings. Nothing stays in it from one call into this package to the next. */
 final class PostingsBuffer {
     static final int SIZE = 512;

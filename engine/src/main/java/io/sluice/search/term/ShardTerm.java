@@ -42,8 +42,10 @@ public final class ShardTerm {
     private final ShardField field;
     /** As the segments were written, which holds at every checkpoint. */
     private final TermLocations written;
-    /** As this checkpoint has it, by each segment's place in it. Null unless it may be a boolean's. */
-    private final @Nullable SegmentTerm @Nullable [] current;
+    /** As this checkpoint has it, by each segment's place in it. All its searches share a boolean's. */
+    private final @Nullable SegmentTerm[] current;
+
+    private final boolean neverAmended;
 
     private final SegmentSlot[] segmentSlots;
     private final long hash;
@@ -57,7 +59,9 @@ public final class ShardTerm {
         this.term = word.term();
         this.field = field;
         this.written = word.places();
-        this.current = word.neverAmended() ? null : field.placesOfBoolean(term.bytes());
+        this.neverAmended = word.neverAmended();
+        this.current =
+                neverAmended ? new SegmentTerm[field.all.segmentSlots.length] : field.placesOfBoolean(term.bytes());
         this.segmentSlots = field.all.segmentSlots;
         this.hash = word.hash();
         this.kept = kept;
@@ -70,7 +74,7 @@ public final class ShardTerm {
 
     /** A boolean's documents can differ from one checkpoint of a segment to the next. No other term's can. */
     public boolean isNeverAmended() {
-        return current == null;
+        return neverAmended;
     }
 
     public static boolean isNeverAmended(Term term) {
@@ -78,28 +82,30 @@ public final class ShardTerm {
     }
 
     private SegmentTerm in(LeafReaderContext segment) throws IOException {
-        SegmentTerm known = current != null ? current[segment.ord] : written.at(segmentSlots[segment.ord]);
+        SegmentTerm known = current[segment.ord];
         return known != null ? known : lookUp(segment);
     }
 
     private SegmentTerm lookUp(LeafReaderContext segment) throws IOException {
         boolean amended = isAmended(segment);
         SegmentTerm known = amended ? null : written.at(segmentSlots[segment.ord]);
-        if (known == null) {
-            known = segment.reader().maxDoc() <= MAX_DOCS_OF_A_SMALL_SEGMENT ? findInSmall(segment) : find(segment);
-            if (!amended) written.note(known);
-        }
-        if (current != null) current[segment.ord] = known;
+        if (known == null) known = findAnew(segment, !amended);
+        current[segment.ord] = known;
         return known;
     }
 
-    /** It lacks most terms, which its vocabulary tells from one read. */
-    private SegmentTerm findInSmall(LeafReaderContext segment) throws IOException {
-        Vocabularies.Slot slot = plan.allows(Cache.VOCABULARIES) ? field.vocabulary(segment) : null;
+    /**
+     * A small segment lacks most terms, which its vocabulary tells from one read. That is not noted: each refresh would then write to
+     * every term that is searched, and the collector's next pause would have to go through them all.
+     */
+    private SegmentTerm findAnew(LeafReaderContext segment, boolean lasts) throws IOException {
+        boolean small = segment.reader().maxDoc() <= MAX_DOCS_OF_A_SMALL_SEGMENT && plan.allows(Cache.VOCABULARIES);
+        Vocabularies.Slot slot = small ? field.vocabulary(segment) : null;
         Vocabulary vocabulary = slot == null ? null : slot.held;
-        if (vocabulary != null) return vocabulary.mayHave(hash) ? find(segment) : segmentSlots[segment.ord].absent;
+        if (vocabulary != null && !vocabulary.mayHave(hash)) return segmentSlots[segment.ord].absent;
         SegmentTerm known = find(segment);
-        if (slot != null && known.docFreq == 0) slot.after(TERMS_A_LOOK_UP, segment.reader());
+        if (slot != null && vocabulary == null && known.docFreq == 0) slot.after(TERMS_A_LOOK_UP, segment.reader());
+        if (lasts) written.note(known);
         return known;
     }
 
@@ -119,8 +125,9 @@ public final class ShardTerm {
     /** Spares it looking in the others. */
     void isOnlyIn(BitSet segments) {
         for (int i = segments.nextClearBit(0); i < segmentSlots.length; i = segments.nextClearBit(i + 1)) {
-            if (current != null) current[i] = segmentSlots[i].absent;
-            else if (written.at(segmentSlots[i]) == null) written.note(segmentSlots[i].absent);
+            current[i] = segmentSlots[i].absent;
+            boolean large = field.all.segments.get(i).reader().maxDoc() > MAX_DOCS_OF_A_SMALL_SEGMENT;
+            if (large && neverAmended && written.at(segmentSlots[i]) == null) written.note(segmentSlots[i].absent);
         }
     }
 

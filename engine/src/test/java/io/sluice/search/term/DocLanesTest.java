@@ -14,7 +14,10 @@ class DocLanesTest {
     private final Random random = new Random(1);
 
     private int[] someOf(int maxDoc) {
-        return random.ints(random.nextInt(1 << random.nextInt(11)), 0, maxDoc).sorted().distinct().toArray();
+        return random.ints(random.nextInt(1 << random.nextInt(11)), 0, maxDoc)
+                .sorted()
+                .distinct()
+                .toArray();
     }
 
     @ParameterizedTest
@@ -25,10 +28,12 @@ class DocLanesTest {
         for (int round = 0; round < 200; round++) {
             int[] docs = someOf(maxDoc);
             boolean wanted = random.nextBoolean();
-            int[] expected = IntStream.of(docs).filter(doc -> bits.get(doc) == wanted).toArray();
+            int[] expected =
+                    IntStream.of(docs).filter(doc -> bits.get(doc) == wanted).toArray();
             long[] marks = new long[FixedBitSet.bits2words(docs.length)];
             DocLanes.markSet(bits.getBits(), docs, docs.length, marks);
-            assertThat(Arrays.copyOf(docs, DocLanes.keep(docs, docs.length, marks, wanted))).isEqualTo(expected);
+            assertThat(Arrays.copyOf(docs, DocLanes.keep(docs, docs.length, marks, wanted)))
+                    .isEqualTo(expected);
         }
     }
 
@@ -37,10 +42,12 @@ class DocLanesTest {
     void itUnitesTwoLists(int maxDoc) {
         for (int round = 0; round < 300; round++) {
             int[] first = someOf(maxDoc);
-            int[] both = IntStream.concat(IntStream.of(first), IntStream.of(someOf(maxDoc))).toArray();
+            int[] both = IntStream.concat(IntStream.of(first), IntStream.of(someOf(maxDoc)))
+                    .toArray();
             int[] union = new int[both.length];
             int size = DocLanes.unite(both, 0, first.length, first.length, both.length, union);
-            assertThat(Arrays.copyOf(union, size)).isEqualTo(IntStream.of(both).sorted().distinct().toArray());
+            assertThat(Arrays.copyOf(union, size))
+                    .isEqualTo(IntStream.of(both).sorted().distinct().toArray());
         }
     }
 }

@@ -18,7 +18,16 @@ class PostingListTest {
     private final Random random = new Random(1);
 
     @ParameterizedTest
-    @CsvSource({"1,1,1", "65536,40,1", "65537,3,900", "400000,5,1", "400000,9000,1", "393216,60,200", "900000,3,70000", "200000,0,150000"})
+    @CsvSource({
+        "1,1,1",
+        "65536,40,1",
+        "65537,3,900",
+        "400000,5,1",
+        "400000,9000,1",
+        "393216,60,200",
+        "900000,3,70000",
+        "200000,0,150000"
+    })
     void itAnswersAsAnArrayDoes(int maxDoc, int runs, int longestRun) throws IOException {
         FixedBitSet bits = new FixedBitSet(maxDoc);
         for (int start : random.ints(runs, 0, maxDoc).toArray())
@@ -50,9 +59,12 @@ class PostingListTest {
         PostingsBuffer found = PostingsBuffer.ofThisThread();
         int first = random.nextInt(Math.min(3, some.length));
         int count = list.intersect(some, first, some.length, found);
-        int[] owners = IntStream.range(first, some.length).filter(i -> expected[some[i]] >= 0).toArray();
+        int[] owners = IntStream.range(first, some.length)
+                .filter(i -> expected[some[i]] >= 0)
+                .toArray();
         assertThat(Arrays.copyOf(found.owners, count)).isEqualTo(owners);
-        assertThat(Arrays.copyOf(found.places, count)).isEqualTo(IntStream.of(owners).map(i -> expected[some[i]]).toArray());
+        assertThat(Arrays.copyOf(found.places, count))
+                .isEqualTo(IntStream.of(owners).map(i -> expected[some[i]]).toArray());
     }
 
     private static void checkRange(PostingList list, int[] docs, int from, int to) {

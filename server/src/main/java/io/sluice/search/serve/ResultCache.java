@@ -96,13 +96,19 @@ final class ResultCache {
         }
         searched.increment();
         CompletableFuture<LuceneSearch.Result> work = Cancellable.map(search.get(), result -> {
-            if (result.timeless() && result.nodeResult().memoryBytes() <= LARGEST_KEPT_BYTES)
-                finished.put(question, new Finished(checkpoints, result.nodeResult()));
+            if (result.timeless()
+                    && result.nodeResult().memoryBytes() <= LARGEST_KEPT_BYTES
+                    && isWorthKeeping(question)) finished.put(question, new Finished(checkpoints, result.nodeResult()));
             return result;
         });
         Cancellable.forward(work, flight.result);
         Cancellable.cancelWhenDone(flight.result, work);
         return Cancellable.map(own, LuceneSearch.Result::nodeResult);
+    }
+
+    /** Most searches of a busy node never come again, and the collector would copy their results in its next two pauses. */
+    private boolean isWorthKeeping(Question question) {
+        return question.body().repeats() || !finished.isHalfFull();
     }
 
     private void leave(FlightKey key, Flight flight) {
