@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.FieldDoc;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.LongHeap;
@@ -47,6 +48,7 @@ final class CompetitiveMatches implements MatchSink {
     private float[] scores = {};
     private int waiting;
     private long seen;
+    private boolean hasShownSome;
     private boolean passesAllOn;
     private @Nullable MatchFeeder passingOn;
 
@@ -222,8 +224,17 @@ final class CompetitiveMatches implements MatchSink {
         passingOn = null;
         shrinkTo(wanted);
         dropTheBeaten();
+        hasShownSome = true;
         group.replay(new TopMatches(Arrays.copyOf(docs, waiting), scores, false), collector);
         waiting = 0;
+    }
+
+    /** In place of {@link #finish}, and of the collector. Null if so many tie that the collector has some already. */
+    FieldDoc @Nullable [] finishBy(KeywordTies ties) throws IOException {
+        if (hasShownSome) return null;
+        shrinkTo(wanted);
+        dropTheBeaten();
+        return ties.page(docs, keys, waiting);
     }
 
     /** Whether the collector has been shown every match. */

@@ -105,6 +105,10 @@ interface FirstKey {
             return (Long) value ^ flip;
         }
 
+        long valueOf(long key) {
+            return key ^ flip;
+        }
+
         @Override
         public void open(LeafReaderContext next) {
             segment = next.reader();

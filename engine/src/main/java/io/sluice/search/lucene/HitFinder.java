@@ -118,7 +118,7 @@ final class HitFinder {
     private Page page(int countLimit, @Nullable Question question) throws IOException {
         HitSearch search = new HitSearch(compiled, group, compiled.sort.isEmpty() ? Sort.RELEVANCE : sort(), pageEnd);
         Finalists finalists = question == null ? null : Finalists.of(question, search);
-        Page known = finalists == null ? null : recalled(search.order(), finalists, countLimit);
+        Page known = finalists == null ? null : recalled(search, finalists, countLimit);
         if (known != null) return known;
         Set<Hits> abandoned = EnumSet.noneOf(Hits.class);
         while (true) {
@@ -128,7 +128,7 @@ final class HitFinder {
                     case LUCENE, RANGE_MASK -> collected(countLimit);
                     case MATCH_LIST, PRUNED_SCAN ->
                         compiled.collapse == null
-                                ? ranked(search.order(), finalists)
+                                ? ranked(search, finalists)
                                 : rankedGroups(search.order(), compiled.collapse);
                     case FIRST_MATCHES, TOP_SCORES, VALUE_WALK, KEYWORD_WALK -> {
                         Page page = skipped(new BestHits(search, strategy));
@@ -163,7 +163,8 @@ final class HitFinder {
     }
 
     /** Null unless an earlier search's finalists reach to the end of the page. */
-    private @Nullable Page recalled(Sort order, Finalists finalists, int countLimit) throws IOException {
+    private @Nullable Page recalled(HitSearch search, Finalists finalists, int countLimit) throws IOException {
+        Sort order = search.order();
         FirstKey key = FirstKey.of(order.getSort()[0], group);
         Object shown = shown();
         Finalists.Recalled earlier = finalists.recall(key == null || shown == null ? Long.MIN_VALUE : key.of(shown));
@@ -172,8 +173,7 @@ final class HitFinder {
         CompetitiveMatches competitive = new CompetitiveMatches(group, order, shown, request.window(), collector);
         group.rankAmong(earlier.candidates, compiled.hitQuery, competitive);
         if (!earlier.reaches(competitive.bar())) return null;
-        competitive.finish();
-        return new Page(hits(collector.topDocs().scoreDocs), earlier.onUsed(countLimit));
+        return new Page(finished(search, competitive, collector), earlier.onUsed(countLimit));
     }
 
     /** The first sort value of the last page's last hit, if there was one. */
@@ -182,15 +182,24 @@ final class HitFinder {
         return pageEnd == null ? null : pageEnd.values()[0];
     }
 
-    private Page ranked(Sort order, @Nullable Finalists finalists) throws IOException {
+    private Page ranked(HitSearch search, @Nullable Finalists finalists) throws IOException {
         // A collector that has counted enough prepares to skip, which is wasted if it is shown every match anyway.
         TopDocsCollector<?> collector = collector(Integer.MAX_VALUE);
-        CompetitiveMatches competitive = new CompetitiveMatches(group, order, shown(), request.window(), collector);
+        CompetitiveMatches competitive =
+                new CompetitiveMatches(group, search.order(), shown(), request.window(), collector);
         if (finalists != null) competitive.keepFinalists(finalists.depth(competitive.shownKey()));
         boolean sawAll = group.rank(compiled.hitQuery, competitive);
         if (finalists != null) finalists.keep(competitive);
+        return new Page(finished(search, competitive, collector), sawAll ? exactly(competitive.seen()) : null);
+    }
+
+    private List<Hit> finished(HitSearch search, CompetitiveMatches competitive, TopDocsCollector<?> collector)
+            throws IOException {
+        KeywordTies ties = after == null ? KeywordTies.of(search) : null;
+        ScoreDoc[] page = ties == null ? null : competitive.finishBy(ties);
+        if (page != null) return hits(page);
         competitive.finish();
-        return new Page(hits(collector.topDocs().scoreDocs), sawAll ? exactly(competitive.seen()) : null);
+        return hits(collector.topDocs().scoreDocs);
     }
 
     /** Collapses only the first matches, since reading a match's group costs many times more than ranking it. */

@@ -83,14 +83,16 @@ public sealed interface Technique {
         }
     }
 
-    /** What stands in for Lucene's weights within the other strategies. */
+    /** What stands in for Lucene's weights and collectors within the other strategies. */
     enum Query implements Technique {
         /** Terms, ranges and their combinations are matched in batches. */
         MATCHERS,
         /** Terms, phrases, nested objects and functions are scored in batches. */
         SCORERS,
         /** Plain terms are highlighted as the analyzer yields them, with no index of the text. */
-        MARKERS;
+        MARKERS,
+        /** Ties are broken by a keyword's ordinals in each segment, and the segments merged. */
+        TIES;
 
         @Override
         public long bit() {

@@ -15,6 +15,7 @@ import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
 import io.sluice.shard.Freshness;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -190,5 +191,23 @@ class CopyChooserTest implements LocalCopies {
     @Override
     public CompletableFuture<Void> awaitSeqNo(ShardId id, long seqNo) {
         throw new AssertionError("choosing a copy waits for nothing");
+    }
+
+    @Test
+    void theLaterPagesOfAQueryDrawItsLots() {
+        int first = seedOf("{'query':{'match':{'title':'lamp'}}}");
+        assertThat(seedOf("{'from':10,'query':{'match':{'title':'lamp'}},'sort':['price']}"))
+                .isEqualTo(first);
+        assertThat(seedOf("{'query':{'match':{'title':'sofa'}}}")).isNotEqualTo(first);
+    }
+
+    @Test
+    void searchesWithNoQueryAreStillSpread() {
+        for (String query : new String[] {"", "'query':{'match_all':{}},"})
+            assertThat(seedOf("{" + query + "'from':10}")).isNotEqualTo(seedOf("{" + query + "'from':20}"));
+    }
+
+    private static int seedOf(String body) {
+        return CopyChooser.seedOf(new SearchBody(body.replace('\'', '"').getBytes(StandardCharsets.UTF_8)));
     }
 }
