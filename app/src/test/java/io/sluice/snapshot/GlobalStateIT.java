@@ -23,6 +23,9 @@ final class GlobalStateIT {
                     "{'template': {'mappings': {'properties': {'n': {'type': 'short'}}}}}"),
             new Stored("/_index_template/whole", "{'index_patterns': ['new-*'], 'composed_of': ['part']}"),
             new Stored("/_template/old", "{'index_patterns': ['old-*']}"),
+            new Stored(
+                    "/_ltr/_featureset/set",
+                    "{'featureset': {'features': [{'name': 'a', 'template': {'match_all': {}}}]}}"),
             new Stored("/_scripts/one", "{'script': {'lang': 'painless', 'source': '1'}}"),
             new Stored(
                     "/_search/pipeline/ranks",

@@ -13,6 +13,7 @@ import io.sluice.query.knn.KnnParser;
 import io.sluice.query.limit.Automatons;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.query.limit.RequestWork;
+import io.sluice.query.ltr.RankerParser;
 import io.sluice.query.score.FunctionScoreQuery;
 import io.sluice.query.score.ScoreFunction;
 import io.sluice.query.score.Scoring;
@@ -108,6 +109,12 @@ public final class QueryCompiler {
             case "script_score" ->
                 named(QueryScope.options(body, type), new ScoreFunctionParser(this, scope, nested)::scriptScore);
             case "script" -> boosted(type, body, this::script);
+            case RankerParser.TYPE ->
+                boosted(
+                        type,
+                        body,
+                        options -> leaf(RankerParser.parse(
+                                options, scope, nested.level().isEmpty(), this::query)));
             case "rank_feature" -> boosted(type, body, new FeatureQueries(scope)::rankFeature);
             case "more_like_this" -> boosted(type, body, options -> new LikenessParser(scope, options).query());
             case "match_all" -> boosted(type, body, _ -> leaf(MatchAllDocsQuery.INSTANCE));

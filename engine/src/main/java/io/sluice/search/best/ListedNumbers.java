@@ -38,7 +38,7 @@ public final class ListedNumbers implements ScoreFunction.Numbers {
         docs = listed;
         at = 0;
         codes = ArrayUtil.growNoCopy(codes, size);
-        for (int i = 0; i < size; i++) codes[i] = column.codeOf(listed[i]);
+        column.codesOf(listed, size, codes);
     }
 
     /** In place of {@link #load}, for the methods that answer for all of the documents at once. */
@@ -63,7 +63,8 @@ public final class ListedNumbers implements ScoreFunction.Numbers {
 
     /** The lowest value of each, or NaN. */
     void firsts(MappedField mapped, int size, double[] out) {
-        for (int i = 0; i < size; i++) out[i] = has(i) ? mapped.decode(first(i)) : Double.NaN;
+        if (column != null) column.decode(codes, size, mapped, out);
+        else for (int i = 0; i < size; i++) out[i] = has(i) ? mapped.decode(codes[i]) : Double.NaN;
     }
 
     /** From a place to the first of each, or NaN. */

@@ -4,7 +4,6 @@ import io.sluice.query.score.FunctionScoreQuery;
 import io.sluice.search.match.Conditions;
 import io.sluice.search.plan.Technique;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderUtil;
@@ -19,21 +18,25 @@ public final class ProbeScorers {
     private ProbeScorers() {}
 
     /** It gives a document that does not match a score below zero. Its bar must not be raised. */
-    public static ListScorer of(Query query, Conditions shard) throws IOException {
+    private static ListScorer of(Query query, Conditions shard) throws IOException {
         Query rewritten = shard.searcher().rewrite(query);
         if (!shard.plan().allows(Technique.Query.SCORERS))
             return ListScorer.of(shard.searcher().createWeight(rewritten, ScoreMode.COMPLETE, 1));
         shard.plan().onUsed(Technique.Query.SCORERS);
         if (rewritten instanceof FunctionScoreQuery rescored && rescored.keepsEveryMatch())
             return ListRescorer.probing(of(rescored.query(), shard), rescored, shard);
-        if (rewritten instanceof MatchAllDocsQuery) return constant(1);
+        Formula formula = Formula.of(rewritten, 1);
+        Formula.Word word =
+                formula.root() instanceof Formula.One ? formula.words().getFirst() : null;
+        if (word != null && (word.query() instanceof MatchAllDocsQuery || ConstantWord.takes(word.query(), shard)))
+            return of(new ConstantWord(shard.of(word.query()), word.boost()));
         return ListScorer.of(rewritten, 1, shard);
     }
 
-    /** The documents are ascending, and numbered as in their shard. */
-    public static float[] score(
-            ListScorer scorer, List<LeafReaderContext> segments, int[] docs, Runnable checkCancelled)
-            throws IOException {
+    /** The documents are ascending, and numbered as in their shard. One that does not match gets NaN. */
+    public static float[] score(Query query, Conditions shard, int[] docs, Runnable checkCancelled) throws IOException {
+        ListScorer scorer = of(query, shard);
+        List<LeafReaderContext> segments = shard.searcher().getLeafContexts();
         float[] scores = new float[docs.length];
         int[] batch = new int[Math.min(docs.length, DOCS_AT_ONCE)];
         for (int next = 0; next < docs.length; ) {
@@ -45,18 +48,23 @@ public final class ProbeScorers {
                 int size = 0;
                 for (; size < batch.length && next + size < docs.length && docs[next + size] < end; size++)
                     batch[size] = docs[next + size] - segment.docBase;
-                System.arraycopy(cursor.score(batch, size), 0, scores, next, size);
+                float[] found = cursor.score(batch, size);
+                for (int i = 0; i < size; i++) scores[next + i] = found[i] < 0 ? Float.NaN : found[i];
                 next += size;
             }
         }
         return scores;
     }
 
-    private static ListScorer constant(float score) {
-        return _ -> (_, size) -> {
-            float[] scores = new float[size];
-            Arrays.fill(scores, score);
-            return scores;
+    private static ListScorer of(ConstantWord word) {
+        PostingsBatch unused = new PostingsBatch();
+        return segment -> {
+            ShardWord.Cursor cursor = word.open(segment, unused);
+            return (docs, size) -> {
+                float[] scores = new float[size];
+                cursor.score(docs, size, scores);
+                return scores;
+            };
         };
     }
 }

@@ -113,6 +113,20 @@ public final class PackedNumbers {
         return codes.get(doc);
     }
 
+    /** For ascending documents. */
+    public void codesOf(int[] docs, int size, long[] out) {
+        codes.gather(docs, size, out);
+    }
+
+    /** What {@link MappedField#decode} gives for each code's doc value, or NaN for {@link #NO_CODE}. */
+    public void decode(long[] found, int size, MappedField field, double[] out) {
+        coding.decode(found, size, field, out);
+        if (everyDocHasOne) return;
+        // All ones are a NaN.
+        for (int i = 0; i < size; i++)
+            out[i] = Double.longBitsToDouble(Double.doubleToRawLongBits(out[i]) | (~(found[i] | -found[i]) >> 63));
+    }
+
     public long docValue(long code) {
         return coding.docValue(code);
     }

@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
  * Does a list of chores on the caller's thread, and once that has taken a while on idle threads too. Nothing here is synchronized:
  * JDK 25 can drop the locks of an object that reaches other threads only in a lambda. journal/counting.md has the evidence.
  */
-final class ParallelTasks {
+public final class ParallelTasks {
     /** Waking a thread and warming its caches adds to the work, and nobody waits long for a shorter search. */
     private static final int ALONE_NANOS = 10_000_000;
 
     @FunctionalInterface
-    interface Chore {
+    public interface Chore {
         void run(MatchBatch scratch) throws IOException;
     }
 
@@ -43,8 +43,23 @@ final class ParallelTasks {
         do {
             if (System.nanoTime() - helpFromNanos >= 0) parallelTasks.recruit(idleThreads);
         } while (parallelTasks.step());
-        parallelTasks.running.arriveAndAwaitAdvance();
-        Throwable failed = parallelTasks.failure.get();
+        parallelTasks.finish();
+    }
+
+    /** The same for chores that are known to be long, for which it asks for help at once. It returns false, and has done none, if no thread is idle. */
+    public static boolean runIfHelped(List<Chore> chores, IdleThreads idleThreads) throws IOException {
+        ParallelTasks parallelTasks = new ParallelTasks(chores);
+        int helpers = 0;
+        while (helpers < chores.size() - 1 && idleThreads.lend(parallelTasks::step)) helpers++;
+        if (helpers == 0) return false;
+        for (boolean more = true; more; ) more = parallelTasks.step();
+        parallelTasks.finish();
+        return true;
+    }
+
+    private void finish() throws IOException {
+        running.arriveAndAwaitAdvance();
+        Throwable failed = failure.get();
         if (failed != null) throw IOUtils.rethrowAlways(failed);
     }
 

@@ -40,7 +40,21 @@ public record Matches(long total, boolean atLeast, float maxScore, List<Hit> hit
             for (Matches part : parts) all.addAll(part.hits);
             return new Matches(total, atLeast, maxScore, Candidates.best(all, hybrid));
         }
-        return new Matches(total, atLeast, maxScore, mergeHits(parts, request));
+        return new Matches(
+                total,
+                atLeast,
+                maxScore,
+                request.totalRescore() != null ? TotalWindow.best(parts, request) : mergeHits(parts, request));
+    }
+
+    /** Whether a request's hits get their scores only once those of all its shards have met, so that none can be fetched before. */
+    public static boolean areScoredLast(SearchRequest request) {
+        return request.fusing() != null || request.totalRescore() != null;
+    }
+
+    /** For the matches of all a search's shards. It changes nothing unless they {@link #areScoredLast}, or if it has been called before. */
+    public Matches withFinalScores(SearchRequest request) {
+        return TotalWindow.ranked(Candidates.fused(this, request), request);
     }
 
     /**

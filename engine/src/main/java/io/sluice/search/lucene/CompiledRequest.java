@@ -10,7 +10,10 @@ import io.sluice.query.QueryCompiler;
 import io.sluice.query.clause.FilterClause;
 import io.sluice.query.clause.Queries;
 import io.sluice.query.knn.KnnCandidates;
+import io.sluice.query.ltr.Ranker;
+import io.sluice.query.ltr.RankerQuery;
 import io.sluice.search.message.IndexRef;
+import io.sluice.search.request.FeatureLog;
 import io.sluice.search.request.Rescore;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.request.SortKey;
@@ -61,6 +64,9 @@ final class CompiledRequest {
     /** One for each of the request's {@code rescore}s. */
     final List<Query> rescorers;
 
+    /** One for each of its {@code ltr_log}'s specs. */
+    final List<RankerQuery> logged = new ArrayList<>(0);
+
     /** Null if the search has none, and for inner hits themselves, which are compiled before this is set. */
     final @Nullable InnerHits innerHits;
 
@@ -68,12 +74,17 @@ final class CompiledRequest {
     final List<CompiledRequest> candidates = new ArrayList<>(0);
 
     private final long nowMillis;
+
+    /** Some queries are compiled later, and on a thread that helps. */
+    private final Map<Long, Ranker> rankers;
+
     private final Map<JsonNode, CompiledQuery> filters = new ConcurrentHashMap<>();
 
     private volatile boolean usesClock;
 
     CompiledRequest(SearchRequest request, IndexRef index, Schema schema, long nowMillis) {
         this.request = request.beforeRescoring();
+        this.rankers = Ranker.loaded();
         this.index = index;
         this.schema = schema;
         this.nowMillis = nowMillis;
@@ -92,6 +103,7 @@ final class CompiledRequest {
         this.sort = columns(request);
         Query postFilter = request.postFilter() == null ? null : compileLater(request.postFilter());
         namedLater.forEach((name, part) -> named.put(name, part.query()));
+        for (FeatureLog log : request.refinements().logs()) logged.add(FeatureLogs.queryOf(log, named, rescorers));
         this.query = new Conjunction(counted, postFilter == null && needsScores(), null);
         this.hitQuery = postFilter == null
                 ? query
@@ -110,9 +122,11 @@ final class CompiledRequest {
         boolean rescored = !search.rescorers.isEmpty()
                 && request.query() == null
                 && request.sort().isEmpty()
-                && search.request.refinements().hybrid() == null;
+                && search.request.refinements().hybrid() == null
+                && search.request.totalRescore() == null;
         this.request = rescored ? request.refinedAs(search.request).beforeRescoring() : request;
         this.index = search.index;
+        this.rankers = search.rankers;
         this.schema = search.schema;
         this.nowMillis = search.nowMillis;
         this.aliasFilter = search.aliasFilter;
@@ -177,7 +191,10 @@ final class CompiledRequest {
     private CompiledQuery compiled(JsonNode json) {
         CompiledQuery compiled = KnnCandidates.among(
                 aliasFilter,
-                () -> QueryCompiler.compile(schema, request.refinements().namesOf(index.name()), json, nowMillis));
+                () -> Ranker.among(
+                        rankers,
+                        () -> QueryCompiler.compile(
+                                schema, request.refinements().namesOf(index.name()), json, nowMillis)));
         if (compiled.usesNow()) usesClock = true;
         return compiled;
     }

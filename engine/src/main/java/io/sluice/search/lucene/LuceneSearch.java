@@ -16,7 +16,6 @@ import io.sluice.search.aggregation.TallyBucket;
 import io.sluice.search.aggregation.Workspace;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.column.TermIds;
-import io.sluice.search.hit.Candidates;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
 import io.sluice.search.kept.Question;
@@ -128,7 +127,7 @@ public final class LuceneSearch {
                 : run.count(aggregations, compiled -> compiled.query, share == Share.WHOLE);
         Matches matches = firstPage ? run.findAndCount(root, countLimit) : run.find(SearchRequest.COUNT_NONE);
         run.recall.end();
-        if (share == Share.WHOLE) matches = Candidates.fused(matches, request);
+        if (share == Share.WHOLE) matches = matches.withFinalScores(request);
         List<Hit> hits = switch (share) {
             case WHOLE -> run.fetch(matches.hits(), request.from());
             case FETCH_ALL -> run.fetch(matches.hits(), 0);
@@ -174,6 +173,7 @@ public final class LuceneSearch {
         private @Nullable StoredDocuments documents;
         private InnerHits.@Nullable Finder innerHits;
         private @Nullable MatchedNames names;
+        private @Nullable FeatureLogs logs;
 
         Part(CompiledRequest compiled, ShardScanner scanner) {
 
@@ -196,15 +196,27 @@ public final class LuceneSearch {
                     > 0;
         }
 
+        /** Call it with all the hits that are to be fetched, since features are found for many at once. */
+        void prepareLogs(List<Hit> hits) throws IOException {
+            int[] own = hits.stream()
+                    .filter(hit -> hit.rank() == scanner.rank)
+                    .mapToInt(Hit::doc)
+                    .sorted()
+                    .toArray();
+            if (own.length > 0) logs = new FeatureLogs(compiled, scanner, own);
+        }
+
         Hit fetch(Hit hit, CancellationCheck cancellation) throws IOException {
-            Explanation explanation =
-                    compiled.request.contents().explain() ? scanner.explain(compiled.query.whole, hit.doc()) : null;
+            Explanation explanation = compiled.request.contents().explain()
+                    ? RescorePhase.explain(scanner.explain(compiled.query.whole, hit.doc()), hit, compiled, scanner)
+                    : null;
             return fetch(hit, explanation, cancellation);
         }
 
         private Hit fetch(Hit hit, @Nullable Explanation explanation, CancellationCheck cancellation)
                 throws IOException {
             byte[] json = compiled.renderer.render(hit, scanner, documents(), explanation, cancellation);
+            if (logs != null) json = logs.added(json, hit.doc());
             if (!compiled.named.isEmpty()) {
                 if (names == null) names = new MatchedNames(scanner);
                 json = names.added(compiled, json, hit.doc());
@@ -250,16 +262,17 @@ public final class LuceneSearch {
                 for (LeafReaderContext segment : scanner.getLeafContexts())
                     largestSegment = Math.max(largestSegment, segment.reader().maxDoc());
                 byRank.put(
-                        shard.rank(), new Part(byIndex.computeIfAbsent(shard.index(), _ -> compile(shard)), scanner));
+                        shard.rank(),
+                        new Part(byIndex.computeIfAbsent(shard.index(), _ -> compile(shard, shards.size())), scanner));
                 scanners.add(scanner);
                 requests.add(Objects.requireNonNull(byIndex.get(shard.index())));
             }
             this.recall = new Recall(keptHits.answers(), scanners, requests);
         }
 
-        private CompiledRequest compile(OpenShard shard) {
+        private CompiledRequest compile(OpenShard shard, int shards) {
             Schema schema = request.contents().hiddenSource() ? shard.schema().hidingNothing() : shard.schema();
-            return new CompiledRequest(request, shard.index(), schema, task.nowMillis());
+            return new CompiledRequest(request.offeredBy(shards), shard.index(), schema, task.nowMillis());
         }
 
         /** @param facets the bucket of the aggregations, if there are any */
@@ -335,45 +348,53 @@ public final class LuceneSearch {
 
         Matches find(int countLimit) throws IOException {
             cancellation.enter(CancellationCheck.Step.FIND);
-            List<Matches> found = new ArrayList<>();
-            boolean hasValues = !request.sort().isEmpty() || request.collapse() != null;
-            for (CompiledRequest compiled : byIndex.values()) {
-                for (List<ShardScanner> shards : groups(compiled)) {
-                    if (request.fusing() != null) {
-                        found.add(CandidateFinder.find(compiled, shards, countLimit));
-                        continue;
-                    }
-                    long docs = 0;
-                    for (ShardScanner shard : shards)
-                        docs += shard.getIndexReader().maxDoc();
-                    cancellation.hold(Math.min(compiled.request.window(), docs)
-                            * Hit.memoryBytes(request.sort().size()));
-                    try (ShardGroup group = new ShardGroup(shards)) {
-                        Question question = shards.size() == scanners.size()
-                                        && task.after() == null
-                                        && compiled.request.window() > 0
-                                ? recall.about(each -> each.hitQuery)
-                                : null;
-                        Matches first = new HitFinder(compiled, group, task.after(), task.mixedSort())
-                                .find(countLimit, question);
-                        if (question != null) recall.keepsList(question);
-                        found.add(RescorePhase.of(first, compiled, shards.getFirst(), request.window()));
-                    }
-                    // Every group's hits are kept until they are merged.
-                    if (hasValues)
-                        cancellation.hold(found.getLast().hits().stream()
-                                .mapToLong(Hit::textBytes)
-                                .sum());
+            List<Matches> found = SideBySide.find(
+                    scanners, requests, this::lend, (compiled, shard) -> findIn(compiled, List.of(shard), countLimit));
+            if (found == null) {
+                found = new ArrayList<>();
+                for (CompiledRequest compiled : byIndex.values()) {
+                    for (List<ShardScanner> shards : groups(compiled)) found.add(findIn(compiled, shards, countLimit));
                 }
             }
             Matches best = Matches.merge(found, request);
             // Their sort values are encoded too.
-            if (hasValues) cancellation.hold(2 * best.memoryBytes());
+            if (hitsHaveValues()) cancellation.hold(2 * best.memoryBytes());
             return best;
         }
 
+        private boolean hitsHaveValues() {
+            return !request.sort().isEmpty() || request.collapse() != null || request.totalRescore() != null;
+        }
+
+        /** Threads may search different groups at once. */
+        private Matches findIn(CompiledRequest compiled, List<ShardScanner> shards, int countLimit) throws IOException {
+            if (request.fusing() != null) return CandidateFinder.find(compiled, shards, countLimit);
+            long docs = 0;
+            for (ShardScanner shard : shards) docs += shard.getIndexReader().maxDoc();
+            cancellation.hold(Math.min(compiled.request.window(), docs)
+                    * Hit.memoryBytes(request.sort().size()));
+            try (ShardGroup group = new ShardGroup(shards)) {
+                Question question =
+                        shards.size() == scanners.size() && task.after() == null && compiled.request.window() > 0
+                                ? recall.about(each -> each.hitQuery)
+                                : null;
+                Matches first =
+                        new HitFinder(compiled, group, task.after(), task.mixedSort()).find(countLimit, question);
+                if (question != null) recall.keepsList(question);
+                Matches found = request.totalRescore() != null
+                        ? RescorePhase.offered(first, request, compiled, shards, scanners.size())
+                        : RescorePhase.of(first, compiled, shards.getFirst(), request.window());
+                // Every group's hits are kept until they are merged.
+                if (hitsHaveValues())
+                    cancellation.hold(
+                            found.hits().stream().mapToLong(Hit::textBytes).sum());
+                return found;
+            }
+        }
+
         private List<List<ShardScanner>> groups(CompiledRequest compiled) {
-            long room = HitFinder.needsSingleShards(request, task.after()) || !compiled.rescorers.isEmpty()
+            long room = HitFinder.needsSingleShards(request, task.after())
+                            || (!compiled.rescorers.isEmpty() && request.totalRescore() == null)
                     ? -1
                     : IndexWriter.MAX_DOCS;
             List<List<ShardScanner>> groups = new ArrayList<>();
@@ -393,6 +414,9 @@ public final class LuceneSearch {
         List<Hit> fetch(List<Hit> hits, int from) throws IOException {
             if (from < hits.size()) cancellation.enter(CancellationCheck.Step.FETCH);
             List<Hit> fetched = new ArrayList<>(hits);
+            if (from < hits.size() && !request.refinements().logs().isEmpty()) {
+                for (Part part : byRank.values()) part.prepareLogs(hits.subList(from, hits.size()));
+            }
             for (int i = from; i < Math.min(hits.size(), from + MAX_PREFETCHED); i++) {
                 Hit hit = hits.get(i);
                 Objects.requireNonNull(byRank.get(hit.rank())).documents().prefetch(hit.doc());
@@ -409,6 +433,7 @@ public final class LuceneSearch {
                 // One hit is always allowed, so that any document can be read.
                 if (i > from) limits.requireRoomForAnswer(bytes);
             }
+            for (Part part : byRank.values()) part.logs = null;
             return fetched;
         }
     }

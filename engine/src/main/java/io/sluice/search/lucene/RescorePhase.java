@@ -1,14 +1,22 @@
 package io.sluice.search.lucene;
 
+import io.sluice.query.ltr.RankerQuery;
 import io.sluice.search.best.ProbeScorers;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
+import io.sluice.search.hit.TotalWindow;
 import io.sluice.search.request.Rescore;
+import io.sluice.search.request.SearchRequest;
+import io.sluice.search.request.WindowShare;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.Query;
 
 /**
@@ -17,7 +25,6 @@ import org.apache.lucene.search.Query;
  * order must not.
  */
 final class RescorePhase {
-    private static final Comparator<Hit> BY_DOC = (a, b) -> Integer.compare(a.doc(), b.doc());
     private static final Comparator<Hit> BEST_FIRST = (a, b) -> {
         int order = Float.compare(b.score(), a.score());
         return order != 0 ? order : Integer.compare(a.doc(), b.doc());
@@ -45,20 +52,107 @@ final class RescorePhase {
                 List.copyOf(hits.subList(0, Math.min(wanted, hits.size()))));
     }
 
-    private static void rescore(List<Hit> hits, Rescore rescore, Query query, ShardScanner shard) throws IOException {
-        hits.sort(BY_DOC);
-        int[] docs = new int[hits.size()];
-        Arrays.setAll(docs, i -> hits.get(i).doc());
-        float[] second = ProbeScorers.score(
-                ProbeScorers.of(query, shard.conditions()), shard.getLeafContexts(), docs, shard.cancellation::check);
-        for (int i = 0; i < docs.length; i++) {
-            Hit hit = hits.get(i);
-            hits.set(
-                    i,
-                    hit.withScore(
-                            second[i] < 0
-                                    ? hit.score() * rescore.firstWeight()
-                                    : rescore.combine(hit.score(), second[i])));
+    /**
+     * What the best hits of some shards offer to a {@link TotalWindow}.
+     *
+     * @param request as it was sent, where the plan's asks for just what is offered
+     * @param shardsOfCall how many the node searches
+     */
+    static Matches offered(
+            Matches found, SearchRequest request, CompiledRequest plan, List<ShardScanner> shards, int shardsOfCall)
+            throws IOException {
+        Rescore rescore = Objects.requireNonNull(request.totalRescore());
+        WindowShare share = Objects.requireNonNull(rescore.share()).forCall(shardsOfCall);
+        List<Hit> hits = new ArrayList<>();
+        for (Hit hit : found.hits()) {
+            hits.add(hit);
+            if (share.isBelowFloor(hit.score(), hit.rank())) break;
         }
+        boolean moreFollow = hits.size() < found.hits().size()
+                || (hits.size() == plan.request.window() && hits.size() < request.neededForRescoring());
+
+        int window = Math.min(hits.size(), rescore.window());
+        float[] second = secondScores(plan.rescorers.getFirst(), shards, hits.subList(0, window));
+        for (int i = 0; i < hits.size(); i++) {
+            float rescored = combined(rescore, hits.get(i).score(), i < window ? second[i] : Float.NaN);
+            hits.set(i, TotalWindow.candidate(hits.get(i), rescored, moreFollow && i == hits.size() - 1));
+        }
+        return new Matches(found.total(), found.atLeast(), found.maxScore(), hits);
+    }
+
+    private static void rescore(List<Hit> hits, Rescore rescore, Query query, ShardScanner shard) throws IOException {
+        float[] second = secondScores(query, List.of(shard), hits);
+        for (int i = 0; i < second.length; i++)
+            hits.set(i, hits.get(i).withScore(combined(rescore, hits.get(i).score(), second[i])));
+    }
+
+    private static float combined(Rescore rescore, float first, float second) {
+        return Float.isNaN(second) ? first * rescore.firstWeight() : rescore.combine(first, second);
+    }
+
+    /** It is NaN for a hit that does not match. Only a model's may be negative. */
+    private static float[] secondScores(Query query, List<ShardScanner> shards, List<Hit> hits) throws IOException {
+        CancellationCheck cancellation = shards.getFirst().cancellation;
+        RankerQuery ranker = RankerQuery.behind(query);
+        FeatureValues features = ranker == null ? null : new FeatureValues(ranker, hits.size(), cancellation);
+        int[] places = new int[hits.size()];
+        float[] found = new float[hits.size()];
+        int next = 0;
+        for (ShardScanner shard : shards) {
+            int[] docs = docsOf(shard, hits, places, next);
+            if (features != null) features.add(shard, docs);
+            else if (docs.length > 0)
+                System.arraycopy(
+                        ProbeScorers.score(query, shard.conditions(), docs, cancellation::check),
+                        0,
+                        found,
+                        next,
+                        docs.length);
+            next += docs.length;
+        }
+        // A model takes the hits of all the shards together, which fills its blocks.
+        if (features != null) found = features.scores(cancellation::check);
+        float boost = features != null && query instanceof BoostQuery boosted ? boosted.getBoost() : 1;
+        float[] scores = new float[found.length];
+        for (int i = 0; i < scores.length; i++) scores[places[i]] = found[i] * boost;
+        return scores;
+    }
+
+    /** The shard's documents among the hits, ascending. It lists their places too, from one position on. */
+    private static int[] docsOf(ShardScanner shard, List<Hit> hits, int[] places, int from) {
+        long[] own = new long[hits.size() - from];
+        int count = 0;
+        for (int place = 0; place < hits.size(); place++) {
+            if (hits.get(place).rank() == shard.rank)
+                own[count++] = (long) hits.get(place).doc() << Integer.SIZE | place;
+        }
+        Arrays.sort(own, 0, count);
+        int[] docs = new int[count];
+        for (int i = 0; i < count; i++) {
+            docs[i] = (int) (own[i] >>> Integer.SIZE);
+            places[from + i] = (int) own[i];
+        }
+        return docs;
+    }
+
+    /** For a hit under a total window. Only the gatherer knew whether it was inside, but its score tells. */
+    static Explanation explain(Explanation first, Hit hit, CompiledRequest plan, ShardScanner shard)
+            throws IOException {
+        Rescore rescore = plan.request.totalRescore();
+        if (rescore == null) return first;
+        Explanation second = shard.explain(plan.rescorers.getFirst(), hit.doc());
+        float score = first.getValue().floatValue();
+        Explanation weighted = weighted(first, rescore.firstWeight(), "primaryWeight");
+        if (!second.isMatch() || score * rescore.firstWeight() == hit.score()) return weighted;
+        return Explanation.match(
+                hit.score(),
+                "rescore by [" + rescore.mode().name().toLowerCase(Locale.ROOT) + "] of:",
+                weighted,
+                weighted(second, rescore.secondWeight(), "secondaryWeight"));
+    }
+
+    private static Explanation weighted(Explanation score, float weight, String name) {
+        return Explanation.match(
+                score.getValue().floatValue() * weight, "product of:", score, Explanation.match(weight, name));
     }
 }

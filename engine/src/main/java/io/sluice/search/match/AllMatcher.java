@@ -79,10 +79,9 @@ final class AllMatcher extends Matcher {
 
     @Override
     boolean checksOneByOne() throws IOException {
-        for (Matcher member : required) {
-            if (member.checksOneByOne()) return true;
-        }
-        return false;
+        if (leadCost < 0) order();
+        // If its rarest can list, the others are asked about no more than that, as a phrase's positions are.
+        return required.getFirst().checksOneByOne();
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.query.IndexFieldTexts;
+import io.sluice.query.ltr.RankerParser;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -12,7 +13,7 @@ import java.util.Set;
 final class Mentions {
     final Set<String> fields = new LinkedHashSet<>();
 
-    /** False if it has no {@link TermsLookup} and no {@link StoredScriptUses}. */
+    /** False if it has no {@link TermsLookup}, {@link StoredScriptUses} or {@link RankerUses}. */
     boolean mayReferElsewhere;
 
     boolean namesIndexField;
@@ -28,7 +29,7 @@ final class Mentions {
             for (Map.Entry<String, JsonNode> member : object.properties()) {
                 switch (member.getKey()) {
                     case "field" -> fields.add(member.getValue().asText());
-                    case "script", "path", "more_like_this", "wrapper" -> mayReferElsewhere = true;
+                    case "script", "path", "more_like_this", "wrapper", RankerParser.TYPE -> mayReferElsewhere = true;
                     case "_index" -> namesIndexField = true;
                     default -> {}
                 }

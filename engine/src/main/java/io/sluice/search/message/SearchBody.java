@@ -38,6 +38,7 @@ public final class SearchBody {
     private final List<TermsLookup> lookups;
     private final List<String> aggregatedFields;
     private final boolean usesStoredScripts;
+    private final List<Long> rankers;
     private final boolean profiled;
     private final Techniques disabled;
     private final boolean namesIndexField;
@@ -53,6 +54,7 @@ public final class SearchBody {
         Mentions mentions = new Mentions(json);
         // The rest can be checked without their sources.
         this.usesStoredScripts = mentions.mayReferElsewhere && StoredScriptUses.fill(json, _ -> "");
+        this.rankers = mentions.mayReferElsewhere ? RankerUses.tagsIn(json) : List.of();
         JsonOptions options = Options.of("search", json.isMissingNode() ? Json.object() : json);
         this.request = SearchRequest.parse(options);
         this.aggregations = RequestWork.reportingTo(
@@ -71,6 +73,7 @@ public final class SearchBody {
         this.hash = Arrays.hashCode(bytes);
         this.json = frame.json;
         this.usesStoredScripts = false;
+        this.rankers = List.of();
         this.request = frame.request.withQuery(query);
         this.aggregations = frame.aggregations;
         this.automatonBytes = frame.automatonBytes;
@@ -84,7 +87,7 @@ public final class SearchBody {
     /** The body of which this is the frame. Null if that must be parsed as a whole. */
     @Nullable
     SearchBody around(FramedQuery whole) {
-        return usesStoredScripts || !lookups.isEmpty()
+        return usesStoredScripts || !lookups.isEmpty() || !rankers.isEmpty()
                 ? null
                 : new SearchBody(whole.bytes, this, whole.query, whole.mentions);
     }
@@ -103,6 +106,7 @@ public final class SearchBody {
     public SearchBody forFetching() {
         HitContents contents = request.contents();
         if (contents.explain()
+                || !request.refinements().logs().isEmpty()
                 || !contents.highlights().isEmpty()
                 || !contents.scriptFields().isEmpty()
                 || request.collapse() != null
@@ -166,6 +170,11 @@ public final class SearchBody {
     /** If so, no shard can run it before {@link StoredScriptUses#inline}. */
     public boolean usesStoredScripts() {
         return usesStoredScripts;
+    }
+
+    /** The tags of what its {@code sltr} queries name. If it has any, no shard can run it before {@link RankerUses#resolve}. */
+    public List<Long> rankers() {
+        return rankers;
     }
 
     /** Whether it may have a query on {@code _index}. */

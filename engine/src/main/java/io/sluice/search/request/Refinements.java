@@ -27,7 +27,8 @@ public record Refinements(
         Suggesters suggesters,
         boolean namedScores,
         @Nullable Hybrid hybrid,
-        @Nullable JsonNode pipeline) {
+        @Nullable JsonNode pipeline,
+        List<FeatureLog> logs) {
     public static final String ALIASES = "_aliases";
 
     private static final int MAX_RESCORES = 16;
@@ -51,11 +52,12 @@ public record Refinements(
                 Suggesters.parse(body.get("suggest")),
                 body.flag("include_named_queries_score", false),
                 Hybrid.parse(body, fusion),
-                pipeline);
+                pipeline,
+                FeatureLog.parseAll(body.get("ext"), rescores.size()));
     }
 
     Refinements withoutHybrid() {
-        return new Refinements(rescores, indexBoosts, aliases, suggesters, namedScores, null, null);
+        return new Refinements(rescores, indexBoosts, aliases, suggesters, namedScores, null, null, List.of());
     }
 
     private static Stream<IndexBoost> boosts(JsonNode entry) {

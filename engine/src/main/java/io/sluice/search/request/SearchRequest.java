@@ -8,6 +8,7 @@ import io.sluice.search.syntax.Options;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,9 +51,13 @@ public record SearchRequest(
         if (!refinements.rescores().isEmpty()) {
             if (!sort.isEmpty())
                 throw SluiceException.illegalArgument("Cannot use [sort] option in conjunction with [rescore].");
-            if (collapse != null || contents.explain())
+            boolean hasTotal = refinements.rescores().stream().anyMatch(rescore -> rescore.share() != null);
+            if (hasTotal && (refinements.rescores().size() > 1 || refinements.hybrid() != null))
                 throw SluiceException.illegalArgument(
-                        "cannot use [collapse] or [explain] in conjunction with [rescore]");
+                        "cannot use [total_window_size] in conjunction with another [rescore] or a [hybrid] query");
+            if (!hasTotal && (collapse != null || contents.explain()))
+                throw SluiceException.illegalArgument(
+                        "cannot use [collapse] or [explain] in conjunction with [rescore], unless it has a [total_window_size]");
         }
         Hybrid hybrid = refinements.hybrid();
         if (hybrid != null) {
@@ -169,11 +174,28 @@ public record SearchRequest(
         return size == 0 ? 0 : (int) Math.min(Integer.MAX_VALUE, (long) from + size);
     }
 
-    /** What a shard must find first, so that it has enough hits to rescore. */
+    /** Its rescore, if that has one window for the whole search. */
+    public @Nullable Rescore totalRescore() {
+        List<Rescore> rescores = refinements.rescores();
+        return rescores.isEmpty() || rescores.getFirst().share() == null ? null : rescores.getFirst();
+    }
+
+    /** How many of the first hits the page and the windows need. */
+    public int neededForRescoring() {
+        return refinements.rescores().stream().mapToInt(Rescore::window).reduce(window(), Math::max);
+    }
+
+    /** What a shard must find first, so that it has enough hits to rescore. Under a {@link #totalRescore}, {@link #offeredBy} says that. */
     public SearchRequest beforeRescoring() {
-        if (refinements.rescores().isEmpty() || size == 0) return this;
-        int wanted = refinements.rescores().stream().mapToInt(Rescore::window).reduce(window(), Math::max);
-        return changed(query, 0, wanted, refinements);
+        if (refinements.rescores().isEmpty() || size == 0 || totalRescore() != null) return this;
+        return changed(query, 0, neededForRescoring(), refinements);
+    }
+
+    /** What one call's shards must find together for a {@link #totalRescore}. Any other request stays as it is. */
+    public SearchRequest offeredBy(int shards) {
+        Rescore rescore = totalRescore();
+        if (rescore == null || size == 0) return this;
+        return changed(query, 0, Objects.requireNonNull(rescore.share()).of(shards, neededForRescoring()), refinements);
     }
 
     public SearchRequest refinedAs(SearchRequest other) {

@@ -35,6 +35,7 @@ import io.sluice.rest.admin.indices.HistoryEndpoints;
 import io.sluice.rest.admin.indices.IndexEndpoints;
 import io.sluice.rest.admin.indices.OpenCloseEndpoints;
 import io.sluice.rest.admin.indices.PipelineEndpoints;
+import io.sluice.rest.admin.indices.RankingEndpoints;
 import io.sluice.rest.admin.indices.ScriptEndpoints;
 import io.sluice.rest.admin.indices.SnapshotEndpoints;
 import io.sluice.rest.admin.indices.TemplateEndpoints;
@@ -93,6 +94,7 @@ public final class AdminEndpoints {
                                 .routes(),
                         new AnalyzeEndpoint(resolver, schemas).routes(),
                         new ScriptEndpoints(resolver, editor).routes(),
+                        new RankingEndpoints(catalogs, resolver, editor, schemas).routes(),
                         new TemplateEndpoints(resolver, editor).routes(),
                         new PipelineEndpoints(resolver, editor).routes(),
                         new AliasEndpoints(resolver, editor, wildcards).routes(),

@@ -27,6 +27,7 @@ import io.sluice.search.answer.SearchInputs;
 import io.sluice.search.gather.Preference;
 import io.sluice.search.gather.ResolvedSearch;
 import io.sluice.search.message.IndexRef;
+import io.sluice.search.message.RankerUses;
 import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
@@ -187,6 +188,16 @@ record Searches(
     }
 
     private CompletableFuture<ResolvedSearch> inShards(SearchParameters parameters, SearchBody body, Moment started) {
+        if (body.rankers().isEmpty()) return onceFilledIn(parameters, body, started);
+        return resolver.lookUp(catalog -> RankerUses.resolve(body, catalog), parameters.maxStaleness())
+                .thenCompose(resolved -> {
+                    parameters.request().memory().add(resolved.memoryBytes());
+                    return onceFilledIn(parameters, resolved, started);
+                });
+    }
+
+    private CompletableFuture<ResolvedSearch> onceFilledIn(
+            SearchParameters parameters, SearchBody body, Moment started) {
         SearchRequest.PointInTime pointInTime = body.request().pointInTime();
         return pointInTime == null
                 ? inIndices(parameters, body, started)

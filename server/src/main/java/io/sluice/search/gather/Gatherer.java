@@ -7,7 +7,6 @@ import io.sluice.error.SluiceException;
 import io.sluice.load.Congestion;
 import io.sluice.runtime.Moment;
 import io.sluice.runtime.Trace;
-import io.sluice.search.hit.Candidates;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
 import io.sluice.search.message.IndexRef;
@@ -88,7 +87,7 @@ public final class Gatherer {
             throw missing.getFirst().failure();
         sources.sort(Comparator.comparingInt(source -> source.shard().rank()));
         SearchRequest request = search.task().body().request();
-        Matches best = Candidates.fused(Matches.merge(matches, request), request);
+        Matches best = Matches.merge(matches, request).withFinalScores(request);
         List<Hit> page = best.hits()
                 .subList(
                         Math.min(request.from(), best.hits().size()),
@@ -106,7 +105,7 @@ public final class Gatherer {
 
     /** One search, through however many rounds. Each round starts afresh, so no answer mixes two views of a shard. */
     private final class Run {
-        private final ResolvedSearch search;
+        private volatile ResolvedSearch search;
         private final CompletableFuture<Gathered> result = new CompletableFuture<>();
         private final long startNanos = peers.now();
         private final long deadlineNanos;
@@ -114,7 +113,7 @@ public final class Gatherer {
         private volatile boolean fullCounts;
 
         Run(ResolvedSearch search) {
-            this.search = search;
+            this.search = WindowRounds.first(search);
             this.deadlineNanos = startNanos + search.timeLeft().toNanos();
         }
 
@@ -136,6 +135,8 @@ public final class Gatherer {
             } else if (!fullCounts && countedTooFew(parts)) {
                 fullCounts = true;
                 query();
+            } else if (widened(parts)) {
+                query();
             } else {
                 if (Trace.isOn() && search.task().wide()) trace();
                 step(
@@ -149,6 +150,12 @@ public final class Gatherer {
             long queriedNanos = peers.now();
             Trace.QUERY_PHASE.tookNanos(queriedNanos - startNanos);
             result.thenRun(() -> Trace.MERGE_AND_FETCH.tookNanos(peers.now() - queriedNanos));
+        }
+
+        private boolean widened(List<PartialResult> parts) {
+            ResolvedSearch wider = WindowRounds.next(search, parts);
+            if (wider != null) search = wider;
+            return wider != null;
         }
 
         /** Whether a node stopped counting, though all together have not passed the limit. See {@link ResolvedSearch#countLimitFor}. */

@@ -16,7 +16,9 @@ import io.sluice.load.SearchJobKind;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.query.limit.RequestWork;
+import io.sluice.query.ltr.Ranker;
 import io.sluice.search.hit.Hit;
+import io.sluice.search.hit.Matches;
 import io.sluice.search.insight.TechniqueMetrics;
 import io.sluice.search.lucene.LuceneSearch;
 import io.sluice.search.lucene.OpenShard;
@@ -75,6 +77,7 @@ public final class LocalSearcher implements ShardSearcher {
     private final CallAccounting accounting;
     private final LuceneSearch lucene;
     private final ResultCache results;
+    private final RankerCache rankers;
     private final HeldViews held;
     private final Map<Cause, Counter> refused = new EnumMap<>(Cause.class);
 
@@ -95,6 +98,7 @@ public final class LocalSearcher implements ShardSearcher {
                 memory.account("scrolls.views", memory.heapBytes() / 64), MemoryMappings.ofThisProcess()::areScarce);
         this.lucene = new LuceneSearch(memory);
         this.results = new ResultCache(memory, meters);
+        this.rankers = new RankerCache(catalog, memory);
         TechniqueMetrics.register(lucene, meters);
         for (Cause cause : Cause.values())
             refused.put(
@@ -108,22 +112,23 @@ public final class LocalSearcher implements ShardSearcher {
         long arrivedNanos = System.nanoTime();
         CompletableFuture<?> compiled = Cancellable.then(mappings(query), _ -> compiled(query.shards()));
         CompletableFuture<?> ready = query.patient() ? Cancellable.then(compiled, _ -> tokens(query)) : compiled;
-        return Cancellable.then(ready, _ -> {
-            TakenViews taken = roomFor(query.shards());
-            try {
-                return answer(query, taken, arrivedNanos);
-            } finally {
-                taken.release();
-            }
-        });
+        return Cancellable.then(
+                Cancellable.then(ready, _ -> rankers.load(query.task().body().rankers())), loaded -> {
+                    TakenViews taken = roomFor(query.shards(), loaded);
+                    try {
+                        return answer(query, taken, arrivedNanos);
+                    } finally {
+                        taken.release();
+                    }
+                });
     }
 
     private CompletableFuture<Void> compiled(List<ShardRef> shards) {
         return schemas.prepare(shards, shard -> shard.index().uuid());
     }
 
-    private TakenViews roomFor(List<ShardRef> shards) {
-        return new TakenViews(schemas.reserve(shards, shard -> shard.index().uuid()));
+    private TakenViews roomFor(List<ShardRef> shards, Map<Long, Ranker> loaded) {
+        return new TakenViews(schemas.reserve(shards, shard -> shard.index().uuid()), loaded);
     }
 
     /** The gatherer may know a field that this node does not, and a search must not take that field for unmapped. */
@@ -180,7 +185,7 @@ public final class LocalSearcher implements ShardSearcher {
         accounting.counts().onAsked(taken.ids);
         Share share = query.share() == Share.WHOLE && !refusals.isEmpty() ? Share.FETCH_ALL : query.share();
         // A hit shows its score, and a candidate has none before all shards have answered.
-        if (share != Share.WHOLE && task.body().request().fusing() != null) share = Share.FETCH_LATER;
+        if (share != Share.WHOLE && Matches.areScoredLast(task.body().request())) share = Share.FETCH_LATER;
         CompletableFuture<NodeResult> found = query.namesDocuments()
                 ? run(SearchJobKind.ROUTED, task, taken, cancellation -> DocumentLookup.read(taken, cancellation))
                 : find(task, taken, share, query.countLimit());
@@ -305,7 +310,7 @@ public final class LocalSearcher implements ShardSearcher {
     @Override
     public CompletableFuture<List<byte[]>> fetch(NodeFetch fetch) {
         return Cancellable.then(
-                CompletableFuture.completedFuture(fetch.shards()), shards -> fetch(fetch, roomFor(shards)));
+                rankers.load(fetch.task().body().rankers()), loaded -> fetch(fetch, roomFor(fetch.shards(), loaded)));
     }
 
     private CompletableFuture<List<byte[]>> fetch(NodeFetch fetch, TakenViews taken) {
@@ -340,7 +345,9 @@ public final class LocalSearcher implements ShardSearcher {
                 cancellation -> {
                     try {
                         holdFilters(taken, cancellation::checkAndHold);
-                        return RequestWork.reportingTo(cancellation::checkAndHold, () -> work.run(cancellation));
+                        return RequestWork.reportingTo(
+                                cancellation::checkAndHold,
+                                () -> Ranker.among(taken.rankers, () -> work.run(cancellation)));
                     } catch (IndexSearcher.TooManyClauses e) {
                         throw new SluiceException(
                                 400,

@@ -6,6 +6,7 @@ import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
 import io.sluice.index.ShardView;
+import io.sluice.query.ltr.Ranker;
 import io.sluice.search.lucene.OpenShard;
 import io.sluice.search.message.CallProfile;
 import io.sluice.search.message.NodeAnswer.Served;
@@ -14,6 +15,7 @@ import io.sluice.search.message.ShardRef;
 import io.sluice.shard.Freshness;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,9 @@ final class TakenViews {
     final List<OpenShard> open = new ArrayList<>();
     final List<CheckpointId> checkpoints = new ArrayList<>();
     final List<ResultCache.Shard> named = new ArrayList<>();
+    /** What the call's {@code sltr} queries name, by its tag. */
+    final Map<Long, Ranker> rankers;
+
     /** Null until they have been searched. */
     volatile @Nullable CallProfile profile;
 
@@ -36,7 +41,8 @@ final class TakenViews {
     private final Runnable releaseSchemas;
 
     /** @param releaseSchemas is run when the last user lets go */
-    TakenViews(Runnable releaseSchemas) {
+    TakenViews(Runnable releaseSchemas, Map<Long, Ranker> rankers) {
+        this.rankers = rankers;
         this.releaseSchemas = releaseSchemas;
     }
 

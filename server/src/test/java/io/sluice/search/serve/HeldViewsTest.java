@@ -21,6 +21,7 @@ import io.sluice.write.FakeCatalog;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -123,7 +124,7 @@ final class HeldViewsTest {
     private <T> CompletableFuture<T> holdForFetch(RigShard shard, Schema schema, CompletableFuture<T> search) {
         IndexRef index = new IndexRef(INDEX.name(), SHARD.indexUuid(), 0, null);
         ShardView view = shard.acquire();
-        TakenViews taken = new TakenViews(() -> {});
+        TakenViews taken = new TakenViews(() -> {}, Map.of());
         taken.add(
                 new ShardRef(index, 0, 0, -1, null),
                 new SharedView(view),
