@@ -14,11 +14,13 @@ import io.sluice.runtime.Moment;
 import io.sluice.runtime.Signal;
 import io.sluice.shard.Freshness;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,13 +58,18 @@ public final class BucketCatalog {
 
     /** Reads the catalog, or creates it in an empty bucket. For fibers only. */
     public BucketCatalog(Fibers fibers, Bucket bucket) {
+        this(fibers, bucket, Map.of());
+    }
+
+    /** The same, with the {@link KeptDefinitions} of an earlier run. */
+    public BucketCatalog(Fibers fibers, Bucket bucket, Map<String, Definition> kept) {
         this.fibers = fibers;
         this.bucket = bucket;
         this.readAsked = new Signal(fibers);
         this.provenAt = Moment.now(fibers);
         Catalog empty = Catalog.empty(fibers.random());
         Requests requests = bucket.requests(Priority.URGENT, () -> true);
-        this.lastSeen = load(fibers, requests, readOrCreate(requests, empty), empty);
+        this.lastSeen = load(fibers, requests, readOrCreate(requests, empty), kept::get);
         this.current = lastSeen.value().catalog();
     }
 
@@ -212,7 +219,7 @@ public final class BucketCatalog {
         return remember(
                 switch (requests.write(Keys.CATALOG, fibers.call(next::encode), old.unchanged())) {
                     case Requests.Outcome.Won won -> new Stored<>(next, won.etag());
-                    case Requests.Outcome.Lost lost -> load(fibers, requests, lost.stored(), current);
+                    case Requests.Outcome.Lost lost -> load(fibers, requests, lost.stored(), definitionsOf(current));
                 });
     }
 
@@ -221,7 +228,8 @@ public final class BucketCatalog {
         BlobStore.Blob blob = read.value();
         // A damaged definition is read again each time, since it may have been put back.
         boolean known = blob.etag().equals(lastSeen.etag()) && current.damage().isEmpty();
-        Stored<CatalogObject> stored = known ? lastSeen : remember(load(fibers, requests, blob, current));
+        Stored<CatalogObject> stored =
+                known ? lastSeen : remember(load(fibers, requests, blob, definitionsOf(current)));
         if (read.sentAt().millis() > provenAt.millis()) provenAt = read.sentAt();
         return stored;
     }
@@ -251,13 +259,21 @@ public final class BucketCatalog {
                 + current.clusterUuid() + "; all nodes must use one bucket");
     }
 
+    private static Function<String, @Nullable Definition> definitionsOf(Catalog catalog) {
+        return uuid -> {
+            IndexMetadata index = catalog.byUuid(uuid);
+            return index == null ? null : index.definition();
+        };
+    }
+
     private Requests patientRequests() {
         long deadline = fibers.millis() + PATIENCE_MILLIS;
         return bucket.requests(Priority.URGENT, () -> fibers.millis() < deadline);
     }
 
     /** Decodes the object, or a later one, and reads those of its definitions that {@code known} lacks. */
-    private static Stored<CatalogObject> load(Fibers fibers, Requests requests, BlobStore.Blob first, Catalog known) {
+    private static Stored<CatalogObject> load(
+            Fibers fibers, Requests requests, BlobStore.Blob first, Function<String, @Nullable Definition> known) {
         BlobStore.Blob blob = first;
         List<String> damageBefore = List.of();
         while (true) {

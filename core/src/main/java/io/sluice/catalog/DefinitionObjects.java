@@ -48,11 +48,11 @@ final class DefinitionObjects {
     }
 
     /** The catalog with whole definitions in place of their ids. Those that {@code known} has are not read again. One that is damaged or missing stops only its own index. */
-    Catalog fill(Catalog stored, Catalog known) {
+    Catalog fill(Catalog stored, Function<String, @Nullable Definition> known) {
         Catalog partly = stored.withDefinitions(index -> {
-            IndexMetadata old = known.byUuid(index.uuid());
+            Definition old = known.apply(index.uuid());
             Definition named = index.definition();
-            return old != null && old.definition().id().equals(named.id()) ? old.definition() : named;
+            return old != null && old.id().equals(named.id()) ? old : named;
         });
         return replace(partly, Definition::isReference, index -> {
             Definition.Id id = index.definition().id();

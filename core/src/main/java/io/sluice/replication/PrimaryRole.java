@@ -30,6 +30,7 @@ final class PrimaryRole implements Takeover.Order {
     private static final Logger LOG = LoggerFactory.getLogger(PrimaryRole.class);
     private static final long COPY_POLL_MILLIS = 50;
     private static final long RETRY_MILLIS = 200;
+    private static final long TERM_PATIENCE_MILLIS = 20_000;
 
     /** Long enough for the controller to see the failure and choose another node. */
     private static final long FAILED_MILLIS = 5_000;
@@ -164,6 +165,10 @@ final class PrimaryRole implements Takeover.Order {
     /** A hand-over stops the shard's writes, and the controller paces those. */
     private void takeInTurn() {
         try {
+            // A cluster that starts afresh gives its orders before it knows any term. One head shows most of them to be
+            // void.
+            if (!first && knownTerm() == 0 && node.passes().areMany(follower.size()))
+                check(copy().awaitTerm(TERM_PATIENCE_MILLIS));
             if (!awaitsRelease()) turns.await(shard);
             if (order() != null) takeAndHold();
         } finally {

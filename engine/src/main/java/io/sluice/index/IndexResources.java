@@ -9,6 +9,7 @@ import io.sluice.index.folder.FileAudit;
 import io.sluice.index.reader.SegmentMemory;
 import io.sluice.index.writer.MergeLanes;
 import io.sluice.load.DiskReserve;
+import io.sluice.load.Passes;
 import io.sluice.memory.MachineMemory;
 import io.sluice.memory.MemoryLedger;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** The threads that all the shards of one node share. */
 public final class IndexResources implements AutoCloseable {
@@ -101,8 +103,16 @@ public final class IndexResources implements AutoCloseable {
         scrubber.scheduleWithFixedDelay(
                 () -> audits.forEach(audit -> audit.scrub(grace)), pause, pause, TimeUnit.MILLISECONDS);
         Duration trusted = limits.auditInterval().multipliedBy(AUDITS_A_CHECK_LASTS);
-        patrol.scheduleWithFixedDelay(
-                () -> audits.forEach(audit -> audit.patrol(trusted)), pause, pause, TimeUnit.MILLISECONDS);
+        patrol.scheduleWithFixedDelay(() -> patrolAll(trusted), pause, pause, TimeUnit.MILLISECONDS);
+    }
+
+    /** A patrol is paced by its bytes, but opening a small file costs more than reading it. */
+    private void patrolAll(Duration trusted) {
+        for (FileAudit audit : audits) {
+            audit.patrol(trusted);
+            if (Passes.USUAL.areMany(audits.size()))
+                LockSupport.parkNanos(limits.auditInterval().toNanos() / 4);
+        }
     }
 
     /** Its thread ends when it is idle. */

@@ -2,6 +2,7 @@ package io.sluice.node;
 
 import io.sluice.blob.PeriodicSteps;
 import io.sluice.blob.Priority;
+import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.DefinitionCleanup;
 import io.sluice.catalog.ReplicaRange;
@@ -27,8 +28,12 @@ record Housekeeping(NodeContext node, ClusterMember cluster, CatalogService cata
     private static final long METRICS_EVERY_MILLIS = 1_000;
 
     void tendDisk(ShardDisk disk, LuceneHost host, StatusCache status) {
+        node.fibers().start(() -> keepDefinitions(disk));
         while (true) {
-            node.fibers().sleep(DISK_EVERY_MILLIS);
+            node.fibers()
+                    .sleep(node.passes()
+                            .routineGapMillis(
+                                    2 * status.current().storedShards().size(), DISK_EVERY_MILLIS));
             try {
                 node.fibers().perform(() -> {
                     for (ShardId shard : disk.stored()) {
@@ -40,6 +45,25 @@ record Housekeeping(NodeContext node, ClusterMember cluster, CatalogService cata
                 });
             } catch (UncheckedIOException e) {
                 LOG.warn("could not tidy the data folder: {}", e.getMessage());
+            }
+        }
+    }
+
+    /** A few are quickly read from the bucket, which also shows whether they are whole there. */
+    private void keepDefinitions(ShardDisk disk) {
+        long savedVersion = -1;
+        while (true) {
+            node.fibers()
+                    .sleep(node.passes()
+                            .idleGapMillis(catalog.current().indices().size(), DISK_EVERY_MILLIS));
+            Catalog now = catalog.current();
+            if (now.version() == savedVersion
+                    || !node.passes().areMany(now.indices().size())) continue;
+            savedVersion = now.version();
+            try {
+                node.fibers().perform(() -> disk.saveDefinitions(now));
+            } catch (UncheckedIOException e) {
+                LOG.warn("could not save the definitions of the indices: {}", e.getMessage());
             }
         }
     }

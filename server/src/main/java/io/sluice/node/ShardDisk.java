@@ -3,6 +3,9 @@ package io.sluice.node;
 import io.sluice.binary.Crc32c;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.Definition;
+import io.sluice.catalog.KeptDefinitions;
 import io.sluice.id.ShardId;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -14,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
@@ -116,6 +120,22 @@ final class ShardDisk {
             LoggerFactory.getLogger(ShardDisk.class)
                     .warn("cannot save the default for max_staleness: {}", e.toString());
         }
+    }
+
+    Map<String, Definition> loadDefinitions() {
+        try {
+            return KeptDefinitions.decode(Files.readAllBytes(definitions()));
+        } catch (IOException _) {
+            return Map.of();
+        }
+    }
+
+    void saveDefinitions(Catalog catalog) throws IOException {
+        Files.write(definitions(), KeptDefinitions.encode(catalog));
+    }
+
+    private Path definitions() {
+        return shards.resolveSibling("definitions");
     }
 
     private Path staleness() {

@@ -112,6 +112,12 @@ public final class Copy {
         return changes.await(() -> applied != null && applied.maxSeqNo() >= seqNo, millis);
     }
 
+    /** Waits until it has heard of any term, and returns the latest, or 0. */
+    public long awaitTerm(long millis) {
+        changes.await(() -> !open || source.term() > 0, millis);
+        return source.term();
+    }
+
     /** Waits for a hint that the shard's writer has released it in that term. */
     public void awaitRelease(long term, long millis) {
         changes.await(() -> source.released(term), millis);
@@ -231,6 +237,10 @@ public final class Copy {
                 && pointer.id().isAfter(appliedId())
                 && !current.hasSlice(pointer)
                 && sliceFetcher.allowsOneMore(current.slicesHeld());
+    }
+
+    boolean hasFolder() {
+        return loader != null;
     }
 
     boolean hasSlice(Pointer pointer) {

@@ -23,6 +23,7 @@ final class FollowedWriter {
     private long hintOverdueAt;
     private long readAt = -READ_EVERY_MILLIS;
     private boolean readSoon;
+    private long ownerDueAt;
 
     /** Null until an owner is known. */
     @Nullable
@@ -47,6 +48,14 @@ final class FollowedWriter {
         if (ownerTerm <= term) return;
         term = ownerTerm;
         writer = ownerWriter;
+        ownerDueAt = 0;
+    }
+
+    /** False if the owner record of this term has been asked for lately. */
+    boolean takeTurnAtOwner(long now) {
+        if (now < ownerDueAt) return false;
+        ownerDueAt = now + READ_EVERY_MILLIS - READ_WITHOUT_HINTS_MILLIS;
+        return true;
     }
 
     /** Takes an entry of a stored head, unless a newer one came first. */

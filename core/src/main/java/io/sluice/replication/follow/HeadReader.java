@@ -38,7 +38,10 @@ final class HeadReader {
     /** A group's shards have seldom had more writers than it has members. */
     private static final int MOST_SAMPLES = 6;
 
-    private static final long SAMPLING_MILLIS = 5_000;
+    private static final long SAMPLING_MILLIS = 15_000;
+
+    private static final long FOLDER_POLL_MILLIS = 50;
+    private static final long FOLDER_PATIENCE_MILLIS = 3_000;
 
     private final NodeContext node;
     private final Runnable onOwnerRead;
@@ -70,7 +73,8 @@ final class HeadReader {
         terms.keySet().forEach(copy -> copy.source().onAnswered(sentAt.millis()));
         onHead.accept(head, copies);
         terms.forEach((copy, term) -> {
-            if (!proveIfHeld(head, copy, sentAt) && !canWait(head, copy))
+            if (!proveIfHeld(head, copy, sentAt)
+                    && needsOwner(copy, Math.max(copies.size(), head.entries().size())))
                 startOwnerRead(copy, () -> proveByOwner(head, copy, term, sentAt));
         });
     }
@@ -92,6 +96,10 @@ final class HeadReader {
 
     /** After a restart, one copy's owner record leads to a head that names most of the others. */
     private void findOwnersBySample(List<Copy> copies) {
+        // Only copies with an open folder share the request for a pack's manifests.
+        long deadline = node.now() + FOLDER_PATIENCE_MILLIS;
+        while (node.now() < deadline && !unasked(copies).stream().allMatch(Copy::hasFolder))
+            node.fibers().sleep(FOLDER_POLL_MILLIS);
         for (int samples = 0; samples < MOST_SAMPLES; samples++) {
             List<Copy> left = unasked(copies);
             if (left.size() < node.passes().shardsWorth(MISSES_PER_ROUND)) return;
@@ -143,10 +151,10 @@ final class HeadReader {
     }
 
     /** An owner record costs a request for each shard, which a takeover under way needs more if they are scarce, or the shards many. */
-    private boolean canWait(Head head, Copy copy) {
-        return (node.bucket().budget().underPressure()
-                        || node.passes().areMany(head.entries().size()))
-                && copy.hasRecentProof();
+    private boolean needsOwner(Copy copy, int shards) {
+        if (node.passes().areMany(shards))
+            return !copy.hasRecentProof() && copy.source().takeTurnAtOwner(node.now());
+        return !node.bucket().budget().underPressure() || !copy.hasRecentProof();
     }
 
     /** The shard was free to claim or not yet published. If nobody has claimed it even now, nobody had then. */

@@ -13,6 +13,7 @@ import io.sluice.replication.takeover.TermExpiry;
 import io.sluice.snapshot.Borrowed;
 import io.sluice.snapshot.Pins;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,9 @@ import java.util.stream.LongStream;
 final class WriterCleanup {
     /** Orphans are rare, and looking for them costs a request per shard. */
     private static final int ROUNDS_PER_SWEEP = 10;
+
+    /** So an idle writer's requests stop growing at 200 shards. With more, each is swept less often. */
+    private static final int MOST_SWEPT_IN_A_ROUND = 20;
 
     /** A shard that was released or forfeited, and whose copies may still use this writer's packs. */
     private record Released(ShardId shard, long term, long oldestPack) {}
@@ -96,6 +100,11 @@ final class WriterCleanup {
                 .filter(primaryTerm -> primaryTerm.checkpoints().retention().pastEarlierTerms())
                 .filter(primaryTerm ->
                         round - sweptInRound.getOrDefault(primaryTerm, round - ROUNDS_PER_SWEEP) >= ROUNDS_PER_SWEEP)
+                .sorted(Comparator.comparingLong(primaryTerm -> sweptInRound.getOrDefault(primaryTerm, 0L)))
+                .limit(
+                        node.passes().areMany(writer.shardCount())
+                                ? node.passes().shardsWorth(MOST_SWEPT_IN_A_ROUND)
+                                : Long.MAX_VALUE)
                 .toList();
         if (due.isEmpty()) return;
         for (PrimaryTerm primaryTerm : due) {
