@@ -126,7 +126,7 @@ final class PrefixSet extends TermSet {
         }
     }
 
-    /** Unites only the part of the segment in which the first candidates lie. If there are more, it has at most doubled the work. */
+    /** Unites only the part of the segment in which the first candidates lie. If there are more, it has at most doubled the work, as it has once the same prefix has come often enough to be cached. */
     private final class InOneStretch implements Check {
         private final LeafReaderContext segment;
         private final int length;
@@ -159,7 +159,10 @@ final class PrefixSet extends TermSet {
             end = (int) Math.min(segment.reader().maxDoc(), (long) first + length);
             Union union = new Union(segment);
             forEachTerm(segment, term -> union.add(term, first, end));
-            found = claimed(union.docs).iterator();
+            long spent = Vocabularies.TERMS_A_LOOK_UP + (long) WORK_A_TERM * union.terms;
+            UnionCache cache = cache();
+            boolean due = cache != null && cache.isDue(shard.keyOf(segment), prefix, spent, union.work);
+            found = (due ? docs(segment) : claimed(union.docs)).iterator();
             return found;
         }
     }

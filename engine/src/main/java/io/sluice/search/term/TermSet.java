@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class TermSet permits PrefixSet, ListedSet {
     private static final int TERMS_BETWEEN_CHECKS = 64;
 
+    /** Opening its postings costs as much as reading it. */
+    static final int WORK_A_TERM = 2;
+
     /** In terms read. Less is done sooner than the cache is written to. */
     private static final int LEAST_WORK_CACHED = 256;
 
@@ -119,12 +122,15 @@ public abstract sealed class TermSet permits PrefixSet, ListedSet {
         listener.accept(bytes);
     }
 
-    /** Gathers postings from the file, and counts the work in terms read. */
+    /** Gathers postings from the file. */
     final class Union {
         final DocIdSetBuilder docs;
+
+        /** What all postings of its terms take, in terms read. */
         long work;
+
         private @Nullable PostingsEnum postings;
-        private int terms;
+        int terms;
 
         Union(LeafReaderContext segment) {
             docs = new DocIdSetBuilder(segment.reader().maxDoc());
@@ -132,7 +138,6 @@ public abstract sealed class TermSet permits PrefixSet, ListedSet {
 
         void add(TermsEnum term) throws IOException {
             docs.add(open(term));
-            work += term.docFreq() / InvertedField.POSTINGS_A_TERM_READ;
         }
 
         /** Only the documents from one up to another. */
@@ -144,7 +149,7 @@ public abstract sealed class TermSet permits PrefixSet, ListedSet {
 
         private PostingsEnum open(TermsEnum term) throws IOException {
             if (++terms % TERMS_BETWEEN_CHECKS == 0) listener.accept(0);
-            work += 2;
+            work += WORK_A_TERM + term.docFreq() / InvertedField.POSTINGS_A_TERM_READ;
             postings = term.postings(postings, PostingsEnum.NONE);
             return postings;
         }

@@ -19,13 +19,14 @@ final class UnionCache implements ClosedListener {
     /** No one entry may push out most others. */
     private static final int LEAST_ENTRIES = 8;
 
-    private static final int REMEMBERED_LISTS = 4_096;
+    private static final int REMEMBERED = 4_096;
 
     /** @param set a prefix's term, since its query holds an automaton, or else a list's query */
     private record Key(CacheKey segment, Object set) {}
 
     private final HeapCache<Key, UnitedDocs> unions;
-    private final int[] recentLists = new int[REMEMBERED_LISTS];
+    private final long[] rents = new long[REMEMBERED];
+    private final int[] recentLists = new int[REMEMBERED];
 
     UnionCache(MemoryLedger memory) {
         this.unions = memory.cache("unions", memory.heapBytes() / 64, UnionCache::bytesOf);
@@ -39,10 +40,21 @@ final class UnionCache implements ClosedListener {
     /** Notes that a shard is searched for a list, and guesses whether it was lately. */
     boolean comesAgain(TermListQuery list, int shard) {
         int hash = 31 * list.hashCode() + shard;
-        int place = Math.floorMod(hash, REMEMBERED_LISTS);
+        int place = Math.floorMod(hash, REMEMBERED);
         boolean again = recentLists[place] == hash;
         recentLists[place] = hash;
         return again;
+    }
+
+    /**
+     * Notes work on a part of a prefix's documents, and returns whether searches have by now spent what uniting all would take. Counts
+     * that race may be lost, and some prefixes share one.
+     */
+    boolean isDue(CacheKey segment, Term prefix, long spent, long price) {
+        int place = Math.floorMod(new Key(segment, prefix).hashCode(), REMEMBERED);
+        long paid = rents[place] + spent;
+        rents[place] = paid < price ? paid : 0;
+        return paid >= price;
     }
 
     @Nullable
