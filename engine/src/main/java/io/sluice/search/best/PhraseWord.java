@@ -25,6 +25,9 @@ final class PhraseWord implements ListedWord {
     /** Each scores a document as if the phrase came as often as that term allows. Empty if the shard lacks one. */
     private final List<TermWord> terms = new ArrayList<>();
 
+    /** If so, Lucene counts the phrase by the places of its first term. Another may come less often, where an analyzer repeats a token. */
+    private final boolean byFirstTerm;
+
     private @Nullable Condition matching;
 
     static boolean takes(PhraseQuery phrase) {
@@ -34,11 +37,12 @@ final class PhraseWord implements ListedWord {
     PhraseWord(PhraseQuery phrase, float boost, Conditions shard) throws IOException {
         this.phrase = phrase;
         this.shard = shard;
+        this.byFirstTerm = phrase.getSlop() == 0 && phrase.getPositions()[1] > phrase.getPositions()[0];
         this.weight = ShortPhraseWeight.of(phrase, ScoreMode.COMPLETE, boost, shard);
         SimScorer scoring = weight.scoring();
         if (scoring == null) return;
-        // With slop, each position of each term may begin a match.
-        float matchesAPosition = phrase.getSlop() == 0 ? 1 : phrase.getTerms().length;
+        // Otherwise each position of each term may begin a match.
+        float matchesAPosition = byFirstTerm ? 1 : phrase.getTerms().length;
         SimScorer bounding = new SimScorer() {
             @Override
             public float score(float freq, long norm) {
@@ -70,7 +74,7 @@ final class PhraseWord implements ListedWord {
     @Override
     public Condition around(float least) throws IOException {
         List<Condition> each = new ArrayList<>(terms.size());
-        for (TermWord term : terms) each.add(term.reaching(phrase.getSlop() == 0 ? least : 0));
+        for (TermWord term : terms) each.add(term.reaching(byFirstTerm && each.isEmpty() ? least : 0));
         return each.isEmpty() ? new Condition.Any(each) : new Condition.All(each, List.of());
     }
 
@@ -86,7 +90,6 @@ final class PhraseWord implements ListedWord {
     public ShardWord.Cursor openBounds(LeafReaderContext segment, PostingsBatch postingsBatch) {
         List<ShardWord.Cursor> each = new ArrayList<>(terms.size());
         for (TermWord term : terms) each.add(term.open(segment, postingsBatch));
-        boolean exact = phrase.getSlop() == 0;
         return new ShardWord.Cursor() {
             private float[] own = {};
 
@@ -97,8 +100,8 @@ final class PhraseWord implements ListedWord {
                 for (ShardWord.Cursor term : each.subList(1, each.size())) {
                     term.score(docs, size, own);
                     for (int i = 0; i < size; i++) {
-                        float lower = Math.min(bounds[i], own[i]);
-                        bounds[i] = exact || lower == Formula.ABSENT ? lower : Math.max(bounds[i], own[i]);
+                        if (Math.min(bounds[i], own[i]) == Formula.ABSENT) bounds[i] = Formula.ABSENT;
+                        else if (!byFirstTerm) bounds[i] = Math.max(bounds[i], own[i]);
                     }
                 }
             }

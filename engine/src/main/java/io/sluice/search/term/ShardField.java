@@ -1,5 +1,7 @@
 package io.sluice.search.term;
 
+import java.util.BitSet;
+import org.apache.lucene.search.TermStatistics;
 import io.sluice.index.reader.LiveSegment;
 import java.io.IOException;
 import java.util.Map;
@@ -38,6 +40,22 @@ final class ShardField {
 
     void giveBack(LeafReaderContext segment, TermsEnum dictionary) {
         if (idle != null) idle.setRelease(segment.ord, dictionary);
+    }
+
+    /** In the segments with these places, and keeping nothing. Null if none has the term. */
+    @Nullable
+    TermStatistics count(BytesRef term, BitSet segments) throws IOException {
+        long docs = 0;
+        long occurrences = 0;
+        for (int i = segments.nextSetBit(0); i >= 0; i = segments.nextSetBit(i + 1)) {
+            TermsEnum dictionary = borrow(all.segments.get(i));
+            if (dictionary.seekExact(term)) {
+                docs += dictionary.docFreq();
+                occurrences += dictionary.totalTermFreq();
+            }
+            giveBack(all.segments.get(i), dictionary);
+        }
+        return docs == 0 ? null : new TermStatistics(term, docs, occurrences);
     }
 
     /** Some document must have the field. */

@@ -33,7 +33,11 @@ public final class ShardTermStates {
 
     private static final long MOST_BYTES_OF_SETS = 16 << 20;
 
+    /** A search holds each term that it has found, and a suggester may ask for the counts of millions. */
+    private static final int MOST_COUNTS_KEPT = 512;
+
     private final Map<MultiTermQuery, TermSet> sets = new HashMap<>(0);
+    private final AtomicLong counted = new AtomicLong();
     private final AtomicLong unclaimed = new AtomicLong();
     private final ShardFields fields;
     private final int identity;
@@ -111,6 +115,7 @@ public final class ShardTermStates {
             if (filter == null || filter.mayHave(hash)) likely.set(segment.ord);
         }
         if (likely.isEmpty()) return null;
+        if (counted.incrementAndGet() > MOST_COUNTS_KEPT) return field.count(term.bytes(), likely);
         ShardTerm found = find(term);
         found.isOnlyIn(likely);
         return found.statistics();

@@ -1,5 +1,8 @@
 package io.sluice.search.best;
 
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.TermQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.memory.MemoryLedger;
@@ -57,8 +60,24 @@ class ListedPhraseTest {
                         assertThat(scorer.open(shard.leaves().getFirst()).score(new int[] {hit.doc}, 1)[0])
                                 .as("%s in %d", phrase, hit.doc)
                                 .isEqualTo(hit.score);
+                    checkAsABonus(phrase, conditions);
                 }
             }
+        }
+    }
+
+    /** No bound may drop a document that just reaches the minimum competitive score. */
+    private static void checkAsABonus(Query phrase, Conditions shard) throws IOException {
+        Query query = new BooleanQuery.Builder()
+                .add(new TermQuery(new Term("title", "lamp")), Occur.MUST)
+                .add(phrase, Occur.SHOULD)
+                .build();
+        for (ScoreDoc hit : shard.searcher().search(query, 200).scoreDocs) {
+            ListScorer scorer = ListScorer.of(query, shard);
+            scorer.raiseBar(hit.score);
+            assertThat(scorer.open(shard.searcher().getLeafContexts().getFirst()).score(new int[] {hit.doc}, 1)[0])
+                    .as("%s in %d", query, hit.doc)
+                    .isEqualTo(hit.score);
         }
     }
 

@@ -59,11 +59,13 @@ class SpellerTest {
             }
             try (DirectoryReader reader = DirectoryReader.open(writer)) {
                 TermCache kept = new TermCache(new MemoryLedger(1L << 30));
+                // It counts so many terms that it stops keeping them.
+                var busy = new ShardTermStates(reader);
                 for (int i = 0; i < 1_000; i++) {
                     check(
                             reader,
                             dice.oneIn(4)
-                                    ? new ShardTermStates(reader)
+                                    ? busy
                                     : kept.indexTerms("index").termStates(reader, 0, new ShardPlan(Techniques.NONE)));
                 }
             }
