@@ -23,6 +23,8 @@ final class AllMatcher extends Matcher {
     /** Lucene takes so many times longer to list a document. */
     private static final int DOCS_A_DOC_OF_LUCENE = 8;
 
+    private static final int CHECKED_AT_ONCE = 1_024;
+
     private record Clause(Matcher matcher, boolean wanted, long cost) {}
 
     private final List<Matcher> required;
@@ -178,13 +180,20 @@ final class AllMatcher extends Matcher {
             return next;
         }
 
+        /** A batch at a time, so that each clause within this one runs a loop of its own. */
         private void check(Clause clause, int from) throws IOException {
             long[] words = left.getBits();
-            for (int i = 0; i < words.length; i++) {
-                for (long rest = words[i]; rest != 0; rest &= rest - 1) {
-                    int doc = from + i * Long.SIZE + Long.numberOfTrailingZeros(rest);
-                    if (clause.matcher().matches(doc) != clause.wanted()) words[i] ^= Long.lowestOneBit(rest);
+            for (int i = 0; i < words.length; ) {
+                int size = 0;
+                for (; i < words.length && size < CHECKED_AT_ONCE; words[i++] = 0) {
+                    if (words[i] != 0) spare = ArrayUtil.grow(spare, size + Long.SIZE);
+                    for (long rest = words[i]; rest != 0; rest &= rest - 1)
+                        spare[size++] = from + i * Long.SIZE + Long.numberOfTrailingZeros(rest);
                 }
+                int kept = clause.wanted()
+                        ? clause.matcher().keep(spare, size)
+                        : clause.matcher().drop(spare, size);
+                for (int next = 0; next < kept; next++) left.set(spare[next] - from);
             }
         }
 

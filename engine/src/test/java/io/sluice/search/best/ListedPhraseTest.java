@@ -1,8 +1,5 @@
 package io.sluice.search.best;
 
-import org.apache.lucene.search.BooleanQuery;
-import org.apache.lucene.search.BooleanClause.Occur;
-import org.apache.lucene.search.TermQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.memory.MemoryLedger;
@@ -22,10 +19,13 @@ import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreDoc;
+import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.junit.jupiter.api.Test;
 
@@ -75,7 +75,8 @@ class ListedPhraseTest {
         for (ScoreDoc hit : shard.searcher().search(query, 200).scoreDocs) {
             ListScorer scorer = ListScorer.of(query, shard);
             scorer.raiseBar(hit.score);
-            assertThat(scorer.open(shard.searcher().getLeafContexts().getFirst()).score(new int[] {hit.doc}, 1)[0])
+            assertThat(scorer.open(shard.searcher().getLeafContexts().getFirst())
+                            .score(new int[] {hit.doc}, 1)[0])
                     .as("%s in %d", query, hit.doc)
                     .isEqualTo(hit.score);
         }
