@@ -3,7 +3,6 @@ package io.sluice.search.column;
 import io.sluice.memory.Block;
 import io.sluice.memory.OffHeapMemory;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.lang.ref.Reference;
 import java.util.Arrays;
 import java.util.Objects;
@@ -28,7 +27,7 @@ final class Packed {
     private static final int LINE_BYTES = 64;
     private static final int MAX_LINES_PER_READ = 4;
     private static final int MAX_READS_PER_LINE = 8;
-    private static final int CODES_AT_ONCE = 128;
+    private static final int CODES_AT_ONCE = 256;
 
     private final Block[] slabs;
     private final @Nullable Block[] changedPages;
@@ -169,12 +168,11 @@ final class Packed {
         int codesALine = LINE_BYTES * Byte.SIZE / bits;
         int lines = (last - positions[from]) / codesALine;
         if (lines > (to - from) * MAX_LINES_PER_READ || lines * MAX_READS_PER_LINE < to - from) return to;
-        int sum = 0;
+        long seen = 0;
         for (int position = positions[from]; position <= last; position += codesALine)
-            sum += Block.MEMORY.get(ValueLayout.JAVA_BYTE, addressOf(position));
+            seen ^= Block.MEMORY.get(Block.LONG, addressOf(position));
         Reference.reachabilityFence(this);
-        // It never is, but the compiler would drop reads that decide nothing.
-        if (sum == Integer.MIN_VALUE) throw new AssertionError();
+        DocLanes.use(seen);
         return to;
     }
 
@@ -228,12 +226,16 @@ final class Packed {
         boolean scattered = areScattered(positions, size);
         for (int from = 0, to; from < size; from = to) {
             to = scattered ? size : fetchRun(positions, from, size);
-            gather(positions, from, to, codes);
+            gather(positions, from, to, codes, from);
         }
     }
 
-    private void gather(int[] positions, int from, int to, long[] codes) {
-        for (int i = from; i < to; i++) codes[i] = get(positions[i]);
+    /** Work that waits for a read takes the processor's room for further reads, so the reads have a loop of their own. */
+    private void gather(int[] positions, int from, int to, long[] codes, int at) {
+        for (int i = from; i < to; i++) codes[at + i - from] = Block.MEMORY.get(Block.LONG, addressOf(positions[i]));
+        Reference.reachabilityFence(this);
+        for (int i = from; i < to; i++)
+            codes[at + i - from] = (codes[at + i - from] >>> ((positions[i] * bits) & 7)) & mask;
     }
 
     /** Adds one to the count of each position's code. */
@@ -257,28 +259,21 @@ final class Packed {
 
     /** Keeps the positions whose code is from {@code least} to {@code least + span}, and returns how many they are. */
     int keep(int[] positions, int size, long least, long span) {
-        if (areScattered(positions, size)) return keepScattered(positions, size, least, span);
-        int kept = 0;
-        for (int from = 0, to; from < size; from = to) {
-            to = fetchRun(positions, from, size);
-            kept = keep(positions, from, to, kept, least, span);
-        }
-        return kept;
-    }
-
-    /** Work that waits for a read takes the processor's room for further reads, so the codes are read in a loop of their own. */
-    private int keepScattered(int[] positions, int size, long least, long span) {
+        boolean scattered = areScattered(positions, size);
         long[] codes = new long[Math.min(size, CODES_AT_ONCE)];
-        int kept = 0;
-        for (int from = 0; from < size; from += codes.length) {
-            int count = Math.min(codes.length, size - from);
-            for (int i = 0; i < count; i++) codes[i] = get(positions[from + i]);
-            for (int i = 0; i < count; i++) {
-                positions[kept] = positions[from + i];
-                kept += oneIfAtMost(codes[i] - least, span);
+        long[] marks = new long[FixedBitSet.bits2words(size)];
+        for (int from = 0, fetched = 0; from < size; from += CODES_AT_ONCE) {
+            int to = Math.min(size, from + CODES_AT_ONCE);
+            while (!scattered && fetched < to) fetched = fetchRun(positions, fetched, size);
+            gather(positions, from, to, codes, 0);
+            for (int first = 0; first < to - from; first += Long.SIZE) {
+                long word = 0;
+                for (int i = Math.min(to - from, first + Long.SIZE) - 1; i >= first; i--)
+                    word = (word << 1) | oneIfAtMost(codes[i] - least, span);
+                marks[(from + first) / Long.SIZE] = word;
             }
         }
-        return kept;
+        return DocLanes.keep(positions, 0, size, marks, true);
     }
 
     /** Both are unsigned. Codes come in no order, so a branch could not be predicted. */
@@ -297,15 +292,5 @@ final class Packed {
         }
         Reference.reachabilityFence(this);
         return true;
-    }
-
-    private int keep(int[] positions, int from, int to, int kept, long least, long span) {
-        for (int i = from; i < to; i++) {
-            int position = positions[i];
-            long above = get(position) - least;
-            positions[kept] = position;
-            kept += oneIfAtMost(above, span);
-        }
-        return kept;
     }
 }

@@ -1,6 +1,6 @@
 package io.sluice.search.match;
 
-import io.sluice.search.term.DocLanes;
+import io.sluice.search.column.DocLanes;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -90,7 +90,7 @@ final class AnyMatcher extends Matcher {
             ownMarks = ArrayUtil.growNoCopy(ownMarks, words);
             Arrays.fill(ownMarks, 0, words, 0);
             mark(docs, size, ownMarks);
-            return DocLanes.keep(docs, size, ownMarks, wanted);
+            return DocLanes.keep(docs, 0, size, ownMarks, wanted);
         }
         if (wanted) {
             spare = ArrayUtil.growNoCopy(spare, size);

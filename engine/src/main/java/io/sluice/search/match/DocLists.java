@@ -1,8 +1,9 @@
 package io.sluice.search.match;
 
 import io.sluice.index.reader.Position;
-import io.sluice.search.term.DocLanes;
+import io.sluice.search.column.DocLanes;
 import java.util.Arrays;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.VectorUtil;
 
 /** Documents in the first places of an array. */
@@ -22,13 +23,14 @@ public final class DocLists {
     /** Closes up the live ones from one place up to another, and returns where they end. */
     static int keepLive(Position position, int[] docs, int first, int end) {
         if (position.deletedCount() == 0) return end;
-        int kept = first;
-        for (int i = first; i < end; i++) {
-            int doc = docs[i];
-            docs[kept] = doc;
-            kept += position.isLive(doc) ? 1 : 0;
+        long[] deleted = new long[FixedBitSet.bits2words(end - first)];
+        for (int from = first; from < end; from += Long.SIZE) {
+            long word = 0;
+            for (int i = Math.min(end, from + Long.SIZE) - 1; i >= from; i--)
+                word = (word << 1) | (position.isLive(docs[i]) ? 0 : 1);
+            deleted[(from - first) / Long.SIZE] = word;
         }
-        return kept;
+        return DocLanes.keep(docs, first, end, deleted, false);
     }
 
     /** Leaves those that are not in the part, and returns how many they are. Both are ascending. */

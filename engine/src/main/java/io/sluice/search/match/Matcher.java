@@ -1,6 +1,6 @@
 package io.sluice.search.match;
 
-import io.sluice.search.term.DocLanes;
+import io.sluice.search.column.DocLanes;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

@@ -109,6 +109,7 @@ final class NotedLead implements Lead {
     @Override
     public void list(int from, int to, IntsRefBuilder out) throws IOException {
         ScanBuffers bench = ScanBuffers.ofThisThread();
+
         int end = docs.placeOf(to);
         for (int first = docs.placeOf(from), next; first < end; first = next) {
             int firstWord = first / Long.SIZE;

@@ -1,6 +1,7 @@
 package io.sluice.search.term;
 
 import io.sluice.memory.OffHeapMemory;
+import io.sluice.search.column.DocLanes;
 import io.sluice.search.column.Thresholds;
 import java.io.IOException;
 import org.apache.lucene.index.PostingsEnum;
@@ -89,7 +90,7 @@ public final class HeldDocs {
     public int sift(int[] docs, int size, boolean wanted) {
         long[] marks = PostingsBuffer.ofThisThread().noMarks(size);
         mark(docs, size, marks);
-        return DocLanes.keep(docs, size, marks, wanted);
+        return DocLanes.keep(docs, 0, size, marks, wanted);
     }
 
     /** Adds the {@linkplain DocLanes marks} of the ascending documents that have the term. */

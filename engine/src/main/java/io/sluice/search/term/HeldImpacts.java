@@ -2,6 +2,7 @@ package io.sluice.search.term;
 
 import io.sluice.memory.Block;
 import io.sluice.memory.OffHeapMemory;
+import io.sluice.search.column.DocLanes;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
@@ -110,11 +111,10 @@ public final class HeldImpacts {
     }
 
     private void unpack(int[] places, int count, float[] freqs, long[] norms) {
-        for (int i = 0; i < count; i++) {
-            char impact = impacts.getChar((long) Character.BYTES * places[i]);
-            freqs[i] = impact >>> Byte.SIZE;
-            norms[i] = (byte) impact;
-        }
+        // Apart from the rest, so that the cache misses overlap.
+        for (int i = 0; i < count; i++) places[i] = impacts.getChar((long) Character.BYTES * places[i]);
+        for (int i = 0; i < count; i++) freqs[i] = (float) (places[i] >>> Byte.SIZE);
+        for (int i = 0; i < count; i++) norms[i] = (byte) places[i];
     }
 
     /** As {@link PostingList#intersect}. */
@@ -123,7 +123,7 @@ public final class HeldImpacts {
         if (list != null) return list.intersect(wanted, from, to, found);
         long[] words = Objects.requireNonNull(docs.bits()).getBits();
         int[] places = found.places;
-        // Apart from the rest, so that the cache misses overlap.
+
         for (int i = from; i < to; i++) {
             int doc = wanted[i];
             long through = words[doc >>> 6] << ~doc;
@@ -131,14 +131,7 @@ public final class HeldImpacts {
                     (impacts.getInt(before + (long) Integer.BYTES * (doc >>> 6)) + Long.bitCount(through) - 1)
                             | (int) (~through >> 63);
         }
-        int count = 0;
-        for (int i = from; i < to; i++) {
-            int place = places[i - from];
-            places[count] = place;
-            found.owners[count] = i;
-            count += ~place >>> 31;
-        }
-        return count;
+        return DocLanes.keepFound(places, to - from, from, found.owners);
     }
 
     /** Makes a bit for each place in so many words of them, which is clear if its score is below the minimum competitive score. */

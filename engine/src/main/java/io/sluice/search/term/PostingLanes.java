@@ -1,23 +1,20 @@
 package io.sluice.search.term;
 
 import io.sluice.memory.Block;
+import io.sluice.search.column.DocLanes;
 import java.lang.ref.Reference;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
-import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
-import org.apache.lucene.util.Constants;
 
 /** The loops over postings that take a vector at a time. Each is a method of its own, since a vector that leaves one becomes an object. */
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing is read after a throw, and a finally would stop inlining.
 final class PostingLanes {
-    static final VectorShape SHAPE =
-            VectorShape.forBitSize(Math.clamp(IntVector.SPECIES_PREFERRED.vectorBitSize(), 128, 512));
-
+    private static final VectorShape SHAPE = DocLanes.SHAPE;
     private static final VectorSpecies<Integer> INTS = SHAPE.withLanes(int.class);
     private static final VectorSpecies<Long> LONGS = SHAPE.withLanes(long.class);
     private static final VectorSpecies<Short> SHORTS = SHAPE.withLanes(short.class);
@@ -29,15 +26,10 @@ final class PostingLanes {
     /** How far it may read past the last posting. */
     static final int PADDING = SHORTS.length();
 
-    static final int POSTINGS_A_LINE = 32;
-
     private static final int LEAP = 8 * PADDING;
 
     /** Of a node of the tree that {@link #descend} searches. */
     static final int BRANCHES = LONGS.length();
-
-    /** If not, the processor has no instruction for it, and {@link #compress} must not be called. */
-    static final boolean COMPRESSES = Constants.HAS_FAST_COMPRESS_MASK_CAST && INTS.length() >= 16;
 
     private PostingLanes() {}
 
@@ -73,13 +65,12 @@ final class PostingLanes {
     }
 
     /**
-     * See {@link PostingList#intersect}. In an ordered shard most postings are in a few long buckets, where the next document is in
+     * The same for ascending documents. In an ordered shard most postings are in a few long buckets, where the next document is in
      * the vector that had the last, or soon after it.
      */
-    static int intersect(Block list, int buckets, int shift, int[] docs, int from, int to, int[] owners, int[] places) {
-        int found = 0;
-        for (int i = from, first = 0; i < to; i++) {
-            int doc = docs[i];
+    static void findAscending(Block list, int buckets, int shift, int[] docs, int from, int count, int[] places) {
+        for (int i = 0, first = 0; i < count; i++) {
+            int doc = docs[from + i];
             int end = entry(list, buckets, (doc >>> shift) + 1);
             first = Math.max(first, entry(list, buckets, doc >>> shift));
             while (end - first > PADDING && low(list, first + PADDING - 1) < (char) doc)
@@ -87,35 +78,9 @@ final class PostingLanes {
             int lane = ShortVector.fromMemorySegment(SHORTS, Block.MEMORY, vectorAt(list, first), Block.ORDER)
                     .compare(VectorOperators.EQ, (short) doc)
                     .firstTrue();
-            owners[found] = i;
-            places[found] = first + lane;
-            found += ((first + lane - end) & (lane - PADDING)) >>> 31;
+            places[i] = (first + lane) | (((end - 1 - first - lane) | (PADDING - 1 - lane)) >> 31);
         }
         Reference.reachabilityFence(list);
-        return found;
-    }
-
-    /** Reads about where each document would be. No read waits for another, so their cache misses overlap, as those of a search cannot. */
-    static void fetch(Block list, int buckets, int shift, int[] docs, int from, int to) {
-        int seen = 0;
-        for (int i = from; i < to; i++) {
-            int start = entry(list, buckets, docs[i] >>> shift);
-            long length = (long) entry(list, buckets, (docs[i] >>> shift) + 1) - start;
-            seen += low(list, start + (int) ((length * (docs[i] & ~(-1 << shift))) >>> shift)) & 1;
-        }
-        use(seen);
-    }
-
-    /** Likewise for each line from one place up to another. */
-    static void fetch(Block list, int first, int end) {
-        int seen = 0;
-        for (int place = first; place < end; place += POSTINGS_A_LINE) seen += low(list, place) & 1;
-        use(seen);
-    }
-
-    /** The compiler would drop reads that decide nothing. */
-    private static void use(int seen) {
-        if (seen < 0) throw new AssertionError();
     }
 
     /** Writes whole documents, each so far from its place. It may write a vector's length past the last. */
@@ -135,18 +100,6 @@ final class PostingLanes {
         IntVector some = IntVector.zero(INTS).addIndex(1);
         for (int at = from; at < to; at += INTS.length())
             some.add(doc + at - from).intoArray(docs, at);
-    }
-
-    /** Closes up the documents whose bits are set. */
-    static void compress(int[] docs, int at, long[] mask, int words) {
-        int end = at;
-        for (int bit = 0; bit < words * Long.SIZE; bit += INTS.length()) {
-            long wanted = (mask[bit >>> 6] >>> bit) & (-1L >>> -INTS.length());
-            IntVector.fromArray(INTS, docs, at + bit)
-                    .compress(VectorMask.fromLong(INTS, wanted))
-                    .intoArray(docs, end);
-            end += Long.bitCount(wanted);
-        }
     }
 
     /** Moves each value from its node to the last child that is no greater. The level has all nodes' children in order. */

@@ -2,6 +2,7 @@ package io.sluice.search.term;
 
 import io.sluice.memory.Block;
 import io.sluice.memory.OffHeapMemory;
+import io.sluice.search.column.DocLanes;
 import java.io.IOException;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.FixedBitSet;
@@ -21,8 +22,8 @@ public final class PostingList {
     /** Unpacking so many postings costs as much as picking one out. */
     private static final int POSTINGS_A_PICK = 48;
 
-    /** Finding a document by the directory costs as much as finding so many postings among documents. */
-    private static final int POSTINGS_A_DOC = 2;
+    /** Finding a document by the directory costs as much as listing and searching so many postings. */
+    private static final int POSTINGS_A_DOC = DocLanes.COMPRESSES ? 12 : 2;
 
     private static final int NO_RUN = -1;
 
@@ -160,17 +161,28 @@ public final class PostingList {
      * through them or through its own among them, whichever are fewer, so a rare spelling of a word costs next to nothing.
      */
     int intersect(int[] docs, int from, int to, PostingsBuffer found) {
-        boolean many = to - from >= 2 * DocLanes.LANES;
-        int first = many ? placeOf(docs[from]) : 0;
-        int count = (many ? placeOf(docs[to - 1] + 1) : size) - first;
-        if (many && count <= POSTINGS_A_DOC * (to - from)) {
-            found.listed.clear();
-            list(first, first + count, found.listed);
-            return DocLanes.findAmong(found.listed.ints(), count, first, docs, from, to, found.owners, found.places);
+        if (to - from >= 2 * DocLanes.LANES) {
+            int first = placeOf(docs[from]);
+            int own = placeOf(docs[to - 1] + 1) - first;
+            if (own <= POSTINGS_A_DOC * (to - from)) return merge(first, own, docs, from, to, found);
         }
-        if (count <= PostingLanes.POSTINGS_A_LINE * (to - from)) PostingLanes.fetch(block, first, first + count);
-        else PostingLanes.fetch(block, buckets, shift, docs, from, to);
-        return PostingLanes.intersect(block, buckets, shift, docs, from, to, found.owners, found.places);
+        PostingLanes.findAscending(block, buckets, shift, docs, from, to - from, found.places);
+        return DocLanes.keepFound(found.places, to - from, from, found.owners);
+    }
+
+    private int merge(int first, int count, int[] docs, int from, int to, PostingsBuffer found) {
+        if (count == 0) return 0;
+        found.listed.clear();
+        list(first, first + count, found.listed);
+        int[] own = found.listed.ints();
+        if (count <= to - from) {
+            DocLanes.find(own, 0, count, docs, from, to, found.owners);
+            return DocLanes.keepFound(found.owners, count, first, found.places);
+        }
+        DocLanes.find(docs, from, to - from, own, 0, count, found.places);
+        int kept = DocLanes.keepFound(found.places, to - from, from, found.owners);
+        for (int i = 0; i < kept; i++) found.places[i] += first;
+        return kept;
     }
 
     /** Appends the documents from one place up to another. */
@@ -183,6 +195,7 @@ public final class PostingList {
             PostingLanes.countUp(run + first, out.ints(), offset + first, offset + end);
             return;
         }
+
         for (int chunk = chunkOf(first), place = first; place < end; chunk++) {
             int next = Math.min(end, startOfChunk(chunk + 1));
             if (next > place) PostingLanes.widen(block, place, next, chunk << CHUNK_SHIFT, out.ints(), offset);
@@ -197,9 +210,9 @@ public final class PostingList {
         if (count == 0) return;
         int at = out.length();
         int first = firstWord * Long.SIZE;
-        if (PostingLanes.COMPRESSES && count * POSTINGS_A_PICK > words * Long.SIZE) {
+        if (DocLanes.COMPRESSES && count * POSTINGS_A_PICK > words * Long.SIZE) {
             list(first, Math.min(size, first + words * Long.SIZE), out);
-            PostingLanes.compress(out.ints(), at, mask, words);
+            DocLanes.keep(out.ints(), at, out.length(), mask, true);
         } else {
             out.grow(at + count);
             pick(first, words, mask, out.ints(), at);

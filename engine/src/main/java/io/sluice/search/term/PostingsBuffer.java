@@ -10,9 +10,8 @@ final class PostingsBuffer {
 
     private static final ThreadLocal<PostingsBuffer> OF_THREAD = ThreadLocal.withInitial(PostingsBuffer::new);
 
-    // A loop without a branch writes one past the last.
-    final int[] places = new int[SIZE + 1];
-    final int[] owners = new int[SIZE + 1];
+    final int[] places = new int[SIZE];
+    final int[] owners = new int[SIZE];
 
     final IntsRefBuilder listed = new IntsRefBuilder();
     final float[] freqs = new float[SIZE];

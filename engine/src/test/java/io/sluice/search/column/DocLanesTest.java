@@ -1,4 +1,4 @@
-package io.sluice.search.term;
+package io.sluice.search.column;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,8 +32,34 @@ class DocLanesTest {
                     IntStream.of(docs).filter(doc -> bits.get(doc) == wanted).toArray();
             long[] marks = new long[FixedBitSet.bits2words(docs.length)];
             DocLanes.markSet(bits.getBits(), docs, docs.length, marks);
-            assertThat(Arrays.copyOf(docs, DocLanes.keep(docs, docs.length, marks, wanted)))
+            assertThat(Arrays.copyOf(docs, DocLanes.keep(docs, 0, docs.length, marks, wanted)))
                     .isEqualTo(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {70, 1_100, 20_000})
+    void itFindsOneListInAnother(int maxDoc) {
+        for (int round = 0; round < 1_000; round++) {
+            int[] wanted = someOf(maxDoc);
+            int[] docs = someOf(maxDoc);
+            if (wanted.length == 0 || docs.length <= 2 * DocLanes.LANES) continue;
+            int[] places = new int[wanted.length - 1];
+            DocLanes.find(wanted, 1, places.length, docs, 1, docs.length, places);
+            int[] expected = IntStream.of(wanted)
+                    .skip(1)
+                    .map(doc -> Math.max(-1, Arrays.binarySearch(docs, 1, docs.length, doc)))
+                    .toArray();
+            assertThat(places).isEqualTo(expected);
+            int[] owners = new int[places.length];
+            int count = DocLanes.keepFound(places, places.length, 0, owners);
+            assertThat(Arrays.copyOf(owners, count))
+                    .isEqualTo(IntStream.range(0, places.length)
+                            .filter(i -> expected[i] >= 0)
+                            .toArray());
+            assertThat(Arrays.copyOf(places, count))
+                    .isEqualTo(
+                            IntStream.of(expected).filter(place -> place >= 0).toArray());
         }
     }
 
