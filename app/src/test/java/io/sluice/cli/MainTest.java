@@ -34,7 +34,7 @@ class MainTest {
     void helpShowsEachDefaultOnceAndNoEmptyOne() {
         var commands = Main.commandLine().getSubcommands();
 
-        assertThat(commands.get("node").getUsageMessage()).containsOnlyOnce("Default: us-east-1");
+        assertThat(commands.get("node").getUsageMessage()).containsOnlyOnce("Default: sluice");
         assertThat(commands.values())
                 .extracting(CommandLine::getUsageMessage)
                 .allSatisfy(help -> assertThat(help).doesNotContain("Default: []", "Default: {}"));
