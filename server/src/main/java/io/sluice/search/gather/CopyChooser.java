@@ -144,7 +144,14 @@ public final class CopyChooser {
     /** Null for a search that is gathered directly. */
     @Nullable
     Sections sectionsOf(ResolvedSearch search) {
-        return Sections.of(search, cluster.layout());
+        Layout layout = cluster.layout();
+        long seed = search.task().wide() ? seedFor(search) : 0;
+        long now = peers.now();
+        return Sections.of(search, layout, target -> {
+            Choice choice = choose(target, search, seed, now, _ -> 0);
+            Layout.Member member = choice == null ? null : layout.nodes().get(choice.peer().name);
+            return member == null ? "" : member.zone();
+        });
     }
 
     /**

@@ -7,12 +7,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A search's shards, divided among {@link Relay}s by their groups. There are as many sections as groups in each, so no node
- * makes more calls for it than the square root of the groups.
+ * makes more calls for it than the square root of the groups. Groups whose chosen copies are in one zone go together, so that most
+ * calls of a relay stay in its zone.
  */
 record Sections(List<Section> all, int groups) {
     /**
@@ -24,8 +26,12 @@ record Sections(List<Section> all, int groups) {
     /** @param targets in the order of their ranks */
     record Section(List<Target> targets, int groups) {}
 
-    /** Null for a search that is gathered directly: it is small, it says which copies to use, or it may end without some. */
-    static @Nullable Sections of(ResolvedSearch search, Layout layout) {
+    /**
+     * Null for a search that is gathered directly: it is small, it says which copies to use, or it may end without some.
+     *
+     * @param zones gives that of the copy which a shard will most likely be asked of
+     */
+    static @Nullable Sections of(ResolvedSearch search, Layout layout, Function<Target, String> zones) {
         if (search.shards().size() < FEWEST_GROUPS
                 || search.allowPartial()
                 || search.task().lease() != null
@@ -37,8 +43,13 @@ record Sections(List<Section> all, int groups) {
             byGroup.computeIfAbsent(placed.goal().group(), _ -> new ArrayList<>())
                     .add(Target.of(shard));
         }
-        List<List<Target>> groups = List.copyOf(byGroup.values());
-        if (groups.size() < FEWEST_GROUPS) return null;
+        if (byGroup.size() < FEWEST_GROUPS) return null;
+        Map<String, List<List<Target>>> byZone = new TreeMap<>();
+        for (List<Target> group : byGroup.values())
+            byZone.computeIfAbsent(zones.apply(group.getFirst()), _ -> new ArrayList<>())
+                    .add(group);
+        List<List<Target>> groups =
+                byZone.values().stream().flatMap(List::stream).toList();
         int count = Math.max(2, (int) Math.round(Math.sqrt(groups.size())));
         return new Sections(
                 IntStream.range(0, count)

@@ -17,9 +17,11 @@ import io.sluice.search.message.ShardRef;
 import io.sluice.shard.Freshness;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -205,6 +207,64 @@ class CopyChooserTest implements LocalCopies {
     void searchesWithNoQueryAreStillSpread() {
         for (String query : new String[] {"", "'query':{'match_all':{}},"})
             assertThat(seedOf("{" + query + "'from':10}")).isNotEqualTo(seedOf("{" + query + "'from':20}"));
+    }
+
+    /** As in a full cluster, a group has two replicas in one zone and one in another. With sections by number, two thirds would cross. */
+    @Test
+    void fewOfARelaysCallsLeaveItsZone() {
+        List<ShardRef> shards = new ArrayList<>();
+        for (int group = 0; group < 75; group++) {
+            List<String> replicas = List.of(group + "a", group + "b", group + "c");
+            for (String name : replicas)
+                layout.nodes()
+                        .put(
+                                name,
+                                new Layout.Member(
+                                        name,
+                                        "zone" + (group + (name.endsWith("c") ? 1 : 0)) % 3,
+                                        "",
+                                        "",
+                                        true,
+                                        false));
+            shards.add(new ShardRef(shard.index(), group, group, -1, null));
+            layout.shards()
+                    .put(
+                            shards.getLast().id(),
+                            new Layout.Assignment(
+                                    "primary",
+                                    0,
+                                    false,
+                                    replicas,
+                                    List.of(),
+                                    new Layout.Goal(group, 3, List.of(), Layout.Pin.NONE)));
+        }
+        CopyChooser chooser = new CopyChooser(view, this, peers, new Random(1)::nextLong);
+        int crossing = 0;
+        for (int word = 0; word < 200; word++) {
+            var body = new SearchBody(("{\"query\":{\"term\":{\"a\":" + word + "}}}").getBytes(StandardCharsets.UTF_8));
+            ResolvedSearch search = new ResolvedSearch(
+                    new SearchContext(body, 0, Freshness.LIMIT_MILLIS, true, null, null),
+                    shards,
+                    Preference.DEFAULT,
+                    false,
+                    Duration.ofMinutes(1),
+                    Moment.now(Clock.SYSTEM),
+                    MemoryClaim.uncounted());
+            for (Sections.Section section : chooser.sectionsOf(search).all()) {
+                String relay = zoneFor(chooser.hostOfRelay(section.targets()), search, chooser);
+                for (Target each : section.targets())
+                    crossing += zoneFor(each, search, chooser).equals(relay) ? 0 : 1;
+            }
+        }
+        assertThat(crossing / (200.0 * 75)).isLessThan(0.1);
+    }
+
+    private String zoneFor(Target asked, ResolvedSearch search, CopyChooser chooser) {
+        return layout.nodes()
+                .get(chooser.choose(asked, search, chooser.seedFor(search), now, _ -> 0)
+                        .peer()
+                        .name)
+                .zone();
     }
 
     private static int seedOf(String body) {
