@@ -11,7 +11,7 @@ import org.apache.lucene.internal.hppc.IntIntHashMap;
 import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.util.LongHeap;
 
-/** A count for each term id: in a hash table while few have been counted, and then in an array.   */
+/** A count for each term id: in a hash table while few have been counted, and then in an array. */
 final class IdCounts {
     /** Clearing and reading so many slots of an array costs about as much as one step in the table. */
     private static final int SLOTS_PER_HASHING = 24;
@@ -112,12 +112,20 @@ final class IdCounts {
 
     private void grow(int highest) {
         highestId = Math.max(highestId, highest);
-        int length = highestId + 1 + PackedTerms.SPARE_COUNTS;
+        int length = CountArrays.lengthFor(highestId + 1 + PackedTerms.SPARE_COUNTS);
         if (all.length >= length) return;
         charge(length);
-        all = Arrays.copyOf(all, length);
+        int[] shorter = all;
+        all = CountArrays.zeros(length);
+        System.arraycopy(shorter, 0, all, 0, shorter.length);
         for (IntIntHashMap.IntIntCursor entry : few) all[entry.key] += entry.value;
         few = new IntIntHashMap();
+    }
+
+    /** Call it when it is no longer used. */
+    void discard() {
+        CountArrays.giveBack(all);
+        all = new int[0];
     }
 
     /** Returns the count, and makes it zero. */

@@ -108,6 +108,7 @@ class TermBuckets {
                     size,
                     lowerKeyWins ? counted.dictionary()::beginning : _ -> 0,
                     (id, count) -> count(counted, counted.dictionary().term(id), count));
+            counts.discard();
         }
         buckets.values().removeIf(bucket -> bucket.count == 0);
         return rest;

@@ -117,8 +117,24 @@ public final class PackedTerms {
         }
     }
 
+    /** Where a processor is kept from guessing, no read passes a write whose place it does not know yet. So several ids are read first. */
     private static void countIds(int[] ids, int size, int[] counts) {
-        for (int i = 0; i < size; i++) counts[ids[i]]++;
+        int i = 0;
+        for (; i < size - 5; i += 6) {
+            int a = ids[i];
+            int b = ids[i + 1];
+            int c = ids[i + 2];
+            int d = ids[i + 3];
+            int e = ids[i + 4];
+            int f = ids[i + 5];
+            counts[a]++;
+            counts[b]++;
+            counts[c]++;
+            counts[d]++;
+            counts[e]++;
+            counts[f]++;
+        }
+        for (; i < size; i++) counts[ids[i]]++;
     }
 
     private static void countSlot(long[] rows, int size, int shift, int mask, int[] counts) {

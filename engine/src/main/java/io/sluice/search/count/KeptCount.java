@@ -52,7 +52,9 @@ public record KeptCount(Coverage coverage, String text, boolean global, Signatur
             Workspace workspace)
             throws IOException {
         KeptCount kept = find(question, aggregations, global);
-        Corrections corrections = kept == null ? null : question.correctionsOf(kept);
+        Corrections corrections = kept == null
+                ? null
+                : question.correctionsOf(kept, aggregations.isEmpty() ? 0 : kept.buckets.documents());
         if (kept == null || corrections == null || !kept.isWorthCorrecting(corrections)) return null;
         List<ShardCount> shards = new ArrayList<>();
         for (Question.Shard shard : question.shards())

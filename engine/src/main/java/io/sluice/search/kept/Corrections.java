@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What has happened to the matches of a {@link Question} since the checkpoints of a {@link Coverage}. One thread uses it. */
 public final class Corrections {
-    /** Asking about a changed document costs about as much as going through so many postings. */
-    private static final int POSTINGS_A_CHANGE = 2;
+
     /** Searches may have to go through one part in so many of the large segments, before an answer is made anew. */
     private static final int COVERED_PER_UNCOVERED = 16;
     /** Asking about so many changes again costs as much as writing an answer. */
@@ -85,7 +84,9 @@ public final class Corrections {
 
         private Docs matching(int[] some, int size, LeafReaderContext segment, Condition condition) throws IOException {
             question.checkCancelled.run();
-            int count = size == 0 ? 0 : condition.open(segment, size).keep(some, size);
+            Condition rest =
+                    FixedPart.beyond(condition, question.shards.get(shard()).condition());
+            int count = size == 0 ? 0 : rest.open(segment, size).keep(some, size);
             return new Docs(segment, Arrays.copyOf(some, count));
         }
     }
@@ -106,7 +107,7 @@ public final class Corrections {
         this.uncovered = uncovered;
     }
 
-    static @Nullable Corrections of(Question question, Coverage earlier) throws IOException {
+    static @Nullable Corrections of(Question question, Coverage earlier, long mostChanges) throws IOException {
         List<ShardSegment> covered = new ArrayList<>(earlier.size());
         List<ShardSegment> uncovered = new ArrayList<>();
         long coveredDocs = 0;
@@ -129,11 +130,11 @@ public final class Corrections {
         if (covered.size() < earlier.size() || newDocs * Thresholds.size(COVERED_PER_UNCOVERED, 1) > coveredDocs)
             return null;
         Corrections corrections = new Corrections(question, covered, uncovered);
-        return corrections.follow(earlier) ? corrections : null;
+        return corrections.follow(earlier, mostChanges) ? corrections : null;
     }
 
     /** Returns whether the changes are known, and few enough. */
-    private boolean follow(Coverage earlier) throws IOException {
+    private boolean follow(Coverage earlier, long mostChanges) throws IOException {
         @Nullable Changes[] since = new Changes[covered.size()];
         for (int place = 0; place < since.length; place++) {
             LiveSegment view = covered.get(place).view();
@@ -144,7 +145,7 @@ public final class Corrections {
             since[place] = some;
             changes += some.size();
         }
-        if (changes > question.postings / POSTINGS_A_CHANGE + Thresholds.size(0, 1_000)) return false;
+        if (changes > mostChanges) return false;
         for (int place = 0; place < since.length; place++) {
             Changes some = since[place];
             if (some != null) sift(place, some);

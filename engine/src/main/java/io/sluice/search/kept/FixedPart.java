@@ -1,6 +1,7 @@
 package io.sluice.search.kept;
 
 import io.sluice.search.match.Condition;
+import io.sluice.search.term.ShardTerm;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,6 +25,41 @@ final class FixedPart {
             }
             default -> new Condition.Everything();
         };
+    }
+
+    /** What else a condition requires of a document that has passed the fixed part of another, which may be of another view. */
+    static Condition beyond(Condition condition, Condition passed) {
+        if (!(condition instanceof Condition.All all && passed instanceof Condition.All known)) return condition;
+        List<Condition> required = new ArrayList<>();
+        for (int i = 0; i < all.required().size(); i++) {
+            Condition member = all.required().get(i);
+            if (i >= known.required().size()
+                    || !isSameAndFixed(member, known.required().get(i))) required.add(member);
+        }
+        if (required.isEmpty()) required.add(new Condition.Everything());
+        return new Condition.All(required, all.excluded());
+    }
+
+    private static boolean isSameAndFixed(Condition one, Condition other) {
+        return switch (one) {
+            case Condition.HasTerm(ShardTerm term) ->
+                term.isNeverAmended()
+                        && other instanceof Condition.HasTerm has
+                        && has.term().term().equals(term.term());
+            case Condition.All all ->
+                other instanceof Condition.All that
+                        && all.excluded().isEmpty()
+                        && areSameAndFixed(all.required(), that.required());
+            case Condition.Any any ->
+                other instanceof Condition.Any that && areSameAndFixed(any.members(), that.members());
+            default -> false;
+        };
+    }
+
+    private static boolean areSameAndFixed(List<Condition> some, List<Condition> others) {
+        boolean same = some.size() == others.size();
+        for (int i = 0; same && i < some.size(); i++) same = isSameAndFixed(some.get(i), others.get(i));
+        return same;
     }
 
     private static List<Condition> ofEach(List<Condition> conditions) {

@@ -16,7 +16,7 @@ public record KeptList(Coverage coverage, PackedDocs matches) implements Kept {
     public static @Nullable List<MatchList> recall(Question question) throws IOException {
         for (Kept part : question.kept()) {
             if (!(part instanceof KeptList list)) continue;
-            Corrections corrections = question.correctionsOf(list);
+            Corrections corrections = question.correctionsOf(list, 0);
             if (corrections == null) return null;
             PackedDocs.Corrected now = list.matches.corrected(corrections);
             if (!isShort(now.size() / 2)) return null;

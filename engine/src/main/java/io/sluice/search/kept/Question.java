@@ -29,6 +29,13 @@ public final class Question {
     /** A search that goes through fewer postings is as quick as a correction. */
     private static final int LEAST_POSTINGS = 2_048;
 
+    // Asking about a changed document costs about as much as counting a match, or as going through so many postings of
+    // a short list, or of a long one, which has notes.
+    private static final int POSTINGS_A_CHANGE = 2;
+    private static final int NOTED_POSTINGS_A_CHANGE = 16;
+    /** Starting a search costs about as much as asking about so many. */
+    private static final int CHANGES_A_START = 4_096;
+
     /** One shard, with the version of the mapping that its query was compiled by. */
     public record Shard(Conditions conditions, Query query, Condition condition, long mappingVersion) {
         public List<LeafReaderContext> segments() {
@@ -44,7 +51,7 @@ public final class Question {
 
     final List<Shard> shards;
     /** About how many a search goes through, in the large segments. */
-    final long postings;
+    private final long postings;
 
     final Runnable checkCancelled;
     private final KeptAnswers answers;
@@ -52,7 +59,7 @@ public final class Question {
     private final List<ShardSegment> large;
     private final List<Kept> kept;
     private final List<Kept> made = new ArrayList<>(2);
-    private final Map<Coverage, @Nullable Corrections> corrections = new HashMap<>(2);
+    private final Map<Coverage, Corrections> corrections = new HashMap<>(2);
     private @Nullable Coverage coverage;
 
     private Question(
@@ -114,11 +121,19 @@ public final class Question {
         return coverage;
     }
 
-    /** Null if a segment of the part is gone, or searching afresh is less work. */
-    public @Nullable Corrections correctionsOf(Kept part) throws IOException {
-        Coverage earlier = part.coverage();
-        if (!corrections.containsKey(earlier)) corrections.put(earlier, Corrections.of(this, earlier));
-        return corrections.get(earlier);
+    /**
+     * Null if a segment of the part is gone, or searching afresh is less work.
+     *
+     * @param counted how many matches that would count
+     */
+    public @Nullable Corrections correctionsOf(Kept part, long counted) throws IOException {
+        Corrections known = corrections.get(part.coverage());
+        if (known != null) return known;
+        long mostChanges =
+                counted + Math.min(postings / POSTINGS_A_CHANGE, CHANGES_A_START + postings / NOTED_POSTINGS_A_CHANGE);
+        known = Corrections.of(this, part.coverage(), mostChanges + Thresholds.size(0, 1_000));
+        if (known != null) corrections.put(part.coverage(), known);
+        return known;
     }
 
     public void onUsed(Technique cache) {

@@ -129,7 +129,7 @@ final class Finalists {
         }
         if (nearest == null || (nearest.finalists().size() < search.window() && nearest.lastKey() < Long.MAX_VALUE))
             return null;
-        Corrections corrections = question.correctionsOf(nearest);
+        Corrections corrections = question.correctionsOf(nearest, 0);
         if (corrections == null) return null;
         PackedDocs.Corrected finalists = nearest.finalists().corrected(corrections);
         return finalists.size() > nearest.mostFinalists() ? null : new Recalled(nearest, corrections, finalists);
