@@ -225,6 +225,15 @@ class StoreFaultsTest {
     }
 
     @Test
+    void aClientLearnsToWaitForAStoreThatIsSlowerThanItsTimeout() {
+        BlobStore impatient = impatientClient();
+        impatient.put("slow", body("1"), Condition.NONE).join();
+        store.send("PUT", "/_admin/faults", "{\"latencyMs\": 1800}");
+        assertThat(failureOf(impatient.get("slow"))).isEqualTo(Kind.UNKNOWN);
+        assertThat(impatient.get("slow").join().bytes()).hasSize(1);
+    }
+
+    @Test
     void countsByClientAndKind() {
         BlobStore named = store.client("nœud 1");
         named.put("writers/w/log/1", body("12345"), Condition.ABSENT).join();

@@ -28,6 +28,11 @@ final class Latency {
         answeredAt = clock.millis();
     }
 
+    /** That of the last answer, which shows a sudden change two answers before the median does. */
+    long latestMillis() {
+        return clock.millis() - answeredAt > REMEMBERED_MILLIS ? 0 : latest[(next + ANSWERS - 1) % ANSWERS];
+    }
+
     /** The median. */
     long usualMillis() {
         if (clock.millis() - answeredAt > REMEMBERED_MILLIS) Arrays.fill(latest, 0);

@@ -1,5 +1,6 @@
 package io.sluice.blob;
 
+import java.util.function.LongConsumer;
 import io.sluice.blob.BlobStore.Blob;
 import io.sluice.blob.BlobStore.Body;
 import io.sluice.blob.BlobStore.Condition;
@@ -101,27 +102,32 @@ public final class Requests {
         }
     }
 
-    /** Reads a range into the heap. */
+    /** Reads a range into the heap. A try that runs out of time keeps its bytes, or a slow store would have to send them again and again. */
     public byte[] read(String key, long offset, int length) {
-        return sender.send(new StoreRequest(StoreRequest.Verb.GET, key, length), hedge(null), store -> {
-            ByteBuffer buffer = ByteBuffer.allocate(length);
-            return store.read(key, offset, length, buffer::put).thenApply(_ -> buffer.array());
-        });
+        HeapRange range = new HeapRange(offset, length);
+        sender.send(
+                new StoreRequest(StoreRequest.Verb.GET, key, length),
+                hedge(null),
+                store -> readRest(store, key, offset + length, range, _ -> {}));
+        return range.bytes();
     }
 
     /** Streams a range. Each try starts where the last one was cut. */
     public void read(String key, long end, Resumable target) {
-        sender.send(new StoreRequest(StoreRequest.Verb.GET, key, end - target.nextOffset()), store -> {
-            long from = target.nextOffset();
-            AtomicLong cursor = new AtomicLong(from);
-            BlobStore.Sink sink = (bytes, at, length) -> {
-                target.accept(cursor.getAndAdd(length), bytes, at, length);
-                sender.onMoved(length);
-            };
-            return from >= end
-                    ? CompletableFuture.<Void>completedFuture(null)
-                    : store.read(key, from, end - from, sink);
-        });
+        sender.send(
+                new StoreRequest(StoreRequest.Verb.GET, key, end - target.nextOffset()),
+                store -> readRest(store, key, end, target, sender::onMoved));
+    }
+
+    private static CompletableFuture<Void> readRest(
+            BlobStore store, String key, long end, Resumable target, LongConsumer onMoved) {
+        long from = target.nextOffset();
+        AtomicLong cursor = new AtomicLong(from);
+        BlobStore.Sink sink = (bytes, at, length) -> {
+            target.accept(cursor.getAndAdd(length), bytes, at, length);
+            onMoved.accept(length);
+        };
+        return from >= end ? CompletableFuture.completedFuture(null) : store.read(key, from, end - from, sink);
     }
 
     /** Stores an object under a key that nobody else writes. A large one goes in parts, each retried alone. */

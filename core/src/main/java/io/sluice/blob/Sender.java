@@ -62,14 +62,7 @@ record Sender(
             @Nullable Hedge<T> hedge,
             Runnable whileStuck,
             Function<BlobStore, CompletableFuture<T>> request) {
-        // Bulk transfers may take any time; the client ends those that stall.
-        long patience = priority == Priority.URGENT
-                ? Math.max(
-                                LEAST_PATIENCE_MILLIS,
-                                PATIENCE_IN_MEDIANS
-                                        * health.latencyOf(storeRequest).usualMillis())
-                        + storeRequest.bytes() / SLOW_BYTES_PER_MILLI
-                : Fibers.FOREVER;
+        long patience = patienceFor(storeRequest);
         long pause = FIRST_PAUSE_MILLIS;
         long since = fibers.millis();
         int refusals = 0;
@@ -93,7 +86,7 @@ record Sender(
                             storeRequest.key() + ": no answer in " + patience + " ms",
                             null);
                     // A store that is merely slow must get the time to finish.
-                    patience *= 2;
+                    patience = Math.max(2 * patience, patienceFor(storeRequest));
                 } catch (BlobException e) {
                     if (storeRequest.verb().canEndIn(e.kind())) throw e;
                     failure = e.isDefinite() ? e.asOdd() : e;
@@ -115,6 +108,14 @@ record Sender(
                 pause = Math.min(MAX_PAUSE_MILLIS, pause * 2);
             }
         }
+    }
+
+    /** Bulk transfers may take any time; the client ends those that stall. */
+    private long patienceFor(StoreRequest storeRequest) {
+        if (priority != Priority.URGENT) return Fibers.FOREVER;
+        Latency latency = health.latencyOf(storeRequest);
+        long learnt = Math.max(PATIENCE_IN_MEDIANS * latency.usualMillis(), latency.latestMillis() * 5 / 4);
+        return Math.max(LEAST_PATIENCE_MILLIS, learnt) + storeRequest.bytes() / SLOW_BYTES_PER_MILLI;
     }
 
     /** Exactly one request, whose failure is thrown. */

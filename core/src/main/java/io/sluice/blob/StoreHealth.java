@@ -1,5 +1,6 @@
 package io.sluice.blob;
 
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.runtime.Clock;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -21,6 +22,8 @@ public final class StoreHealth {
     private static final long LASTING_MILLIS = 3_000;
     /** One try of a bulk transfer may take minutes, so its age says nothing. */
     private static final int LASTING_FAILURES = 3;
+
+    private static final long VERY_SLOW_MILLIS = SafetyTimes.PROOF_LEASE * 2 / 5;
 
     private final Clock clock;
     /** Oldest first. */
@@ -46,6 +49,11 @@ public final class StoreHealth {
     /** How long a small urgent request has lately taken: a read or a write, whichever is slower. */
     public long usualMillis() {
         return Math.max(reads.usualMillis(), writes.usualMillis());
+    }
+
+    /** Whether two requests in a row would use up most of a proof's life. */
+    public boolean isVerySlow() {
+        return Math.max(usualMillis(), Math.max(reads.latestMillis(), writes.latestMillis())) >= VERY_SLOW_MILLIS;
     }
 
     /** How much slower the store is for this node than for others, in words, or null. */
@@ -145,6 +153,11 @@ public final class StoreHealth {
     public boolean isFailing(String key) {
         return streaks.stream()
                 .anyMatch(streak -> streak.storeRequest().key().equals(key) && streak.failures() >= LASTING_FAILURES);
+    }
+
+    /** The same for any key. */
+    public boolean hasFailedRepeatedly() {
+        return streaks.stream().anyMatch(streak -> streak.failures() >= LASTING_FAILURES);
     }
 
     /** Whether a write of that key keeps failing, though this node can write the like. */

@@ -194,8 +194,8 @@ final class RollUpdater {
         if (!overdueRead.isDone()) return false;
         CompletableFuture<Void> read = node.fibers().run(this::read);
         while (!node.fibers().waitFor(read, OVERDUE_MILLIS)) {
-            // Under throttling a write would be no quicker, and takes more requests.
-            if (node.bucket().budget().wasRefusedLately()) continue;
+            // Under throttling, or on a very slow store, a write would be no quicker, and takes more requests.
+            if (node.bucket().budget().wasRefusedLately() || node.bucket().health().isVerySlow()) continue;
             overdueRead = read;
             return false;
         }

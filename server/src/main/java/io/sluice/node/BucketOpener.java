@@ -1,5 +1,6 @@
 package io.sluice.node;
 
+import java.util.concurrent.CompletableFuture;
 import io.sluice.binary.Formats;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.Bucket;
@@ -23,6 +24,21 @@ record BucketOpener(
         String address,
         ShardDisk disk,
         @Nullable String wanted) {
+    static final String WAITING = "this node is starting, and waits for the blob store, which has been failing its requests."
+            + " It cannot tell whether its disk is current until then. Its log has the cause";
+
+    /** A busy machine's first requests can take seconds. */
+    private static final long OUTAGE_MILLIS = 5_000;
+
+    private static final long LOOK_EVERY_MILLIS = 250;
+
+    /** Waits until the opening has ended, or the store has kept failing it. */
+    boolean meetsOutage(CompletableFuture<?> opening) {
+        while (!fibers.waitFor(opening, LOOK_EVERY_MILLIS)) {
+            if (bucket.health().failingMillis() >= OUTAGE_MILLIS && bucket.health().hasFailedRepeatedly()) return true;
+        }
+        return false;
+    }
 
     /** Waits for a store that is down, and throws for the wrong bucket or an unfit store. */
     BucketCatalog open() {

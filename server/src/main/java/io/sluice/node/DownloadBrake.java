@@ -7,7 +7,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Paces the downloads of merged segments and new copies on a node that is being searched, and slows them further while searches queue. A low
- * priority is not enough, since most of a download's work is done by the kernel, at its own.
+ * priority is not enough, since most of a download's work is done by the kernel, at its own. A copy that its shard is short of is not
+ * paced, and only {@linkplain #acceptNeeded stands still} while searches queue.
  */
 final class DownloadBrake implements IntConsumer {
     private static final long QUEUEING_NANOS = 1_000_000;
@@ -39,6 +40,11 @@ final class DownloadBrake implements IntConsumer {
 
     /** Bytes come a few kilobytes at a time, and a sleep for each would cost more than it spared. */
     private static final long SHORTEST_SLEEP_NANOS = 10_000_000;
+
+    /** A fifth of what a routed search may take. */
+    private static final long LONG_QUEUE_NANOS = 5_000_000;
+
+    private static final long LOOK_AGAIN_NANOS = 2_000_000;
 
     private final LongSupplier nanos;
     private final LongConsumer sleepNanos;
@@ -81,6 +87,18 @@ final class DownloadBrake implements IntConsumer {
         spareNanos -= extra;
         owedNanos += least + extra;
         if (owedNanos >= SHORTEST_SLEEP_NANOS) sleepNanos.accept(owedNanos);
+    }
+
+    /** The same for a copy that is needed soon. It keeps 50 MB/s however long the queue is, since that copy may be its cure. */
+    synchronized void acceptNeeded(int bytes) {
+        // Without searches of its own, nothing shows that a small node is full.
+        if (!searched.getAsBoolean()) {
+            accept(bytes);
+            return;
+        }
+        long untilNanos = nanos.getAsLong() + bytes * NANOS_PER_BYTE;
+        for (long left; searchDelayNanos.getAsLong() > LONG_QUEUE_NANOS && (left = untilNanos - nanos.getAsLong()) > 0; )
+            sleepNanos.accept(Math.min(left, LOOK_AGAIN_NANOS));
     }
 
     private long gentleNanosPerByte(boolean queueing) {

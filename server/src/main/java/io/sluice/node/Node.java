@@ -1,5 +1,6 @@
 package io.sluice.node;
 
+import io.sluice.rest.WaitingServer;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
@@ -135,9 +136,8 @@ final class Node {
                 new DownloadBrake(Runtime.getRuntime().availableProcessors(), System::nanoTime, LockSupport::parkNanos);
         BlobStore background = new S3BlobStore(store, LowPriority.backgroundThreads("transfer-"), brake);
         // Two dozen streams at the usual priority would leave a request on a small node a twentieth of a core.
-        // A search-only node is added for want of capacity, and its searches have other copies to go to meanwhile.
-        BlobStore loading =
-                new S3BlobStore(store, LowPriority.backgroundThreads("loading-"), options.searchOnly ? _ -> {} : brake);
+        CopyPace copyPace = new CopyPace(brake, options.name);
+        BlobStore loading = new S3BlobStore(store, LowPriority.backgroundThreads("loading-"), copyPace);
         Bucket bucket = new Bucket(
                 fibers,
                 priority -> new MeteredStore(
@@ -151,9 +151,14 @@ final class Node {
                         meters),
                 Bucket.PART_BYTES);
         bucket.allowLog(options.logRps);
-        BucketCatalog storedCatalog = fibers.supply(new BucketOpener(
-                        fibers, bucket, store.endpoints() + store.region(), disk, options.clusterUuid)::open)
-                .join();
+        RestServer.Options http = new RestServer.Options(options.bind, options.port, security, memory);
+        BucketOpener opener =
+                new BucketOpener(fibers, bucket, store.endpoints() + store.region(), disk, options.clusterUuid);
+        CompletableFuture<BucketCatalog> opening = fibers.supply(opener::open);
+        WaitingServer waiting = fibers.supply(() -> opener.meetsOutage(opening)).join()
+                ? new WaitingServer(vertx, http, BucketOpener.WAITING)
+                : null;
+        BucketCatalog storedCatalog = opening.join();
 
         AddressBook addresses = new AddressBook();
         transport = new TcpTransport(
@@ -207,6 +212,7 @@ final class Node {
                 transport,
                 addresses,
                 new NodeMemberHost(fibers, bucket, catalog, status));
+        cluster.onChange(copyPace::onLayout);
         catalog.standOn(cluster.leases());
         catalog.suspectTwinWhile(cluster.leases()::mayHaveStrays);
         primaries = new Primaries(catalog, schemas, cluster, transport, Scheduler.system(), ledger);
@@ -293,9 +299,10 @@ final class Node {
                 cluster,
                 new CutOffWatch.Senses(catalog::unansweredMillis, catalog::refresh, addresses::unreachable));
         reach.start();
+        if (waiting != null) waiting.close();
         server = RestServer.start(
                 vertx,
-                new RestServer.Options(options.bind, options.port, security, memory),
+                http,
                 routes,
                 meters,
                 () -> !stopping

@@ -2,6 +2,14 @@ package io.sluice.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.sluice.id.ShardId;
+import io.sluice.cluster.Layout;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import java.util.Map;
+import java.util.List;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -53,6 +61,26 @@ final class DownloadBrakeTest {
         brake.watch(() -> false, () -> true, () -> 0);
         download(400);
         assertThat(Duration.ofNanos(sleptNanos.get())).isEqualTo(Duration.ofSeconds(10));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2, 3, 0, 0", // It replaces a lost replica.
+        "2, 3, 4, 0",
+        "2, 3, 20, 2",
+        "3, 3, 0, 8" // It is a move.
+    })
+    void aCopyThatItsShardIsShortOfWaitsOnlyWhileSearchesDo(int others, int wanted, int waitMillis, int seconds) {
+        List<String> replicas = List.of("self", "a", "b", "c").subList(0, 1 + others);
+        SortedMap<String, Layout.Member> nodes = new TreeMap<>();
+        replicas.forEach(name -> nodes.put(name, new Layout.Member(name, "", "", "", true, false)));
+        var goal = new Layout.Goal(1, wanted, List.of(), Layout.Pin.NONE);
+        var shard = new Layout.Assignment("p", 0, false, replicas, List.of("self"), goal);
+        CopyPace pace = new CopyPace(brake, "self");
+        pace.onLayout(new Layout(1, 1, "p", nodes, new TreeMap<>(Map.of(new ShardId("index", 0), shard))));
+        brake.watch(() -> true, () -> true, () -> Duration.ofMillis(waitMillis).toNanos());
+        for (int i = 0; i < 100; i++) pace.accept(1_000_000);
+        assertThat(Duration.ofNanos(sleptNanos.get())).isEqualTo(Duration.ofSeconds(seconds));
     }
 
     private void download(int megabytes) {

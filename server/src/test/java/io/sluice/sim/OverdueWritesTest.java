@@ -94,6 +94,23 @@ final class OverdueWritesTest {
         assertThat(List.of(status(replica, BUSY), status(successor, BUSY))).allMatch(NodeStatus.CopyStatus::serving);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {4_000, 6_000})
+    void searchesGoOnWhileTheStoreTakesSecondsOverEachRequest(long addedMillis) {
+        nodes.forEach(node -> node.storeFaults().addedMillis = addedMillis);
+        ModelPrimary busy = writer.run().primaries.get(BUSY);
+        AtomicInteger acknowledged = new AtomicInteger();
+        world.every(500, () -> {
+            if (busy.serving()) send(BUSY).thenRun(acknowledged::incrementAndGet);
+        });
+        AtomicInteger refused = new AtomicInteger();
+        world.every(1_000, () -> refused.addAndGet(refuses(replica, BUSY) ? 1 : 0));
+        world.runFor(120_000);
+        // Its first reads are sent again, too soon, until it has learnt how long they take.
+        assertThat(refused).hasValueLessThanOrEqualTo(6);
+        assertThat(acknowledged).hasValueGreaterThan(50);
+    }
+
     private void begin(Stall stall) {
         switch (stall) {
             case UPLOADS_FAIL, UPLOADS_FAIL_UNDER_AN_EARLIER_RELEASE -> {}

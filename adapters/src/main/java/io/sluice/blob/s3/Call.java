@@ -62,22 +62,28 @@ final class Call {
     }
 
     private final String description;
+    private final StallTimeout usual;
     private final long stallNanos;
     private final List<InputStream> openedBodies = new ArrayList<>();
     private volatile long deadlineNanos;
+    private volatile long sentNanos;
+    private volatile boolean replied;
     private volatile boolean inLocalWork;
     private volatile boolean abandoned;
     private volatile @Nullable Abortable connection;
     private @Nullable Exception localFailure;
+    private boolean isScout;
+    private boolean ended;
 
-    private Call(String description, Duration stallTimeout) {
+    private Call(String description, StallTimeout usual, Duration stallTimeout) {
+        this.usual = usual;
         this.description = description;
         this.stallNanos = stallTimeout.toNanos();
     }
 
     static <T> CompletableFuture<T> start(
-            Executor threads, String description, Duration stallTimeout, Request<T> request) {
-        Call call = new Call(description, stallTimeout);
+            Executor threads, String description, StallTimeout usual, Duration stallTimeout, Request<T> request) {
+        Call call = new Call(description, usual, stallTimeout);
         CompletableFuture<T> result = new CompletableFuture<>();
         result.whenComplete((_, _) -> {
             if (result.isCancelled()) call.abandon();
@@ -100,7 +106,18 @@ final class Call {
         connection = request;
         if (abandoned) request.abort();
         sdkIsLoaded = true;
+        sentNanos = System.nanoTime();
         restartClock();
+    }
+
+    void onReply() {
+        replied = true;
+        if (isSmall()) usual.onReply(System.nanoTime() - sentNanos);
+    }
+
+    /** The others take their time on any store. */
+    private boolean isSmall() {
+        return stallNanos == usual.least().toNanos();
     }
 
     private void restartClock() {
@@ -167,6 +184,7 @@ final class Call {
             return ScopedValue.where(CURRENT, this).call(() -> request.send(this));
         } finally {
             watch.cancel(false);
+            end();
             for (InputStream body : openedBodies) body.close();
         }
     }
@@ -222,9 +240,21 @@ final class Call {
             String cause = connection == null ? "timed out before it was sent, waiting for credentials" : "timed out";
             BlobException timeout = new BlobException(Kind.UNKNOWN, description + ": " + cause, new TimeoutException());
             if (!result.isDone()) Thread.startVirtualThread(() -> result.completeExceptionally(timeout));
-        } else if (System.nanoTime() - deadlineNanos > 0) {
-            abandon();
+            if (System.nanoTime() - sentNanos > usual.scoutWaitsNanos()) abandon();
+        } else if (System.nanoTime() - deadlineNanos > usual.extraNanos()) {
+            if (tryToScout()) abandoned = true;
+            else abandon();
         }
+    }
+
+    private synchronized boolean tryToScout() {
+        isScout = !ended && !replied && isSmall() && connection != null && usual.tryBeginScout();
+        return isScout;
+    }
+
+    private synchronized void end() {
+        ended = true;
+        if (isScout) usual.endScout();
     }
 
     private void abandon() {

@@ -16,11 +16,13 @@ record CallConnections(SdkHttpClient pool) implements SdkHttpClient {
     @Override
     public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
         ExecutableHttpRequest prepared = pool.prepareRequest(request);
-        Call.current().abortWith(prepared);
+        Call call = Call.current();
+        call.abortWith(prepared);
         return new ExecutableHttpRequest() {
             @Override
             public HttpExecuteResponse call() throws IOException {
                 HttpExecuteResponse reply = prepared.call();
+                call.onReply();
                 int status = reply.httpResponse().statusCode();
                 if (status != 412) return status >= 400 && status < 500 ? whole(reply) : reply;
                 // MinIO closes the connection after a failed condition without saying so. Back in the pool, it would

@@ -38,6 +38,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
     private final Executor threads;
     private final IntConsumer pace;
     private final Duration stallTimeout;
+    private final StallTimeout learnt;
     private final SdkHttpClient http;
     private final List<S3Client> partitions;
 
@@ -54,21 +55,19 @@ public final class S3BlobStore implements BlobStore, Closeable {
         this.threads = threads;
         bucket = settings.bucket();
         stallTimeout = settings.stallTimeout();
+        learnt = new StallTimeout(stallTimeout);
         http = SdkClients.http(settings);
         partitions = SdkClients.s3(settings, http);
     }
 
     @Override
     public CompletableFuture<Blob> get(String key) {
-        return Call.start(
-                threads, "GET " + key, stallTimeout, call -> download(call, key).whole());
+        return call("GET " + key, stallTimeout, call -> download(call, key).whole());
     }
 
     @Override
     public CompletableFuture<Start> getStart(String key, int maxBytes) {
-        return Call.start(
-                threads,
-                "GET the start of " + key,
+        return call("GET the start of " + key,
                 stallTimeout,
                 call -> download(call, key).start(maxBytes));
     }
@@ -97,9 +96,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
             case Condition.Absent _ -> request.ifNoneMatch("*");
             case Condition.Matches(String etag) -> request.ifMatch(etag);
         }
-        return Call.start(
-                threads,
-                "PUT " + key,
+        return call("PUT " + key,
                 timeoutFor(body),
                 call -> holderOf(key)
                         .putObject(request.checksumCRC32C(call.checksumOf(body)).build(), call.sending(body))
@@ -117,7 +114,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
 
     @Override
     public CompletableFuture<Page> list(String prefix, @Nullable String continuation) {
-        return Call.start(threads, "LIST " + prefix, stallTimeout.multipliedBy(2), _ -> {
+        return call("LIST " + prefix, stallTimeout.multipliedBy(2), _ -> {
             var request =
                     ListObjectsV2Request.builder().bucket(bucket).prefix(prefix).encodingType(EncodingType.URL);
             if (partitions.size() == 1) {
@@ -141,9 +138,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
 
     @Override
     public CompletableFuture<String> startUpload(String key) {
-        return Call.start(
-                threads,
-                "start upload of " + key,
+        return call("start upload of " + key,
                 stallTimeout,
                 _ -> holderOf(key)
                         .createMultipartUpload(
@@ -153,7 +148,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
 
     @Override
     public CompletableFuture<String> uploadPart(Upload upload, int partNumber, Body body) {
-        return Call.start(threads, "PUT part " + partNumber + " of " + upload.key(), timeoutFor(body), call -> {
+        return call("PUT part " + partNumber + " of " + upload.key(), timeoutFor(body), call -> {
             String checksum = call.checksumOf(body);
             UploadPartRequest request = UploadPartRequest.builder()
                     .bucket(bucket)
@@ -213,9 +208,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
 
     @Override
     public CompletableFuture<List<Upload>> listUploads() {
-        return Call.start(
-                threads,
-                "LIST uploads",
+        return call("LIST uploads",
                 stallTimeout.multipliedBy(2),
                 _ -> partitions.stream()
                         .flatMap(s3 -> s3
@@ -230,9 +223,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
 
     @Override
     public CompletableFuture<List<Upload>> listUploadsOf(String key) {
-        return Call.start(
-                threads,
-                "LIST uploads of " + key,
+        return call("LIST uploads of " + key,
                 stallTimeout.multipliedBy(2),
                 _ -> holderOf(key)
                         .listMultipartUploads(
@@ -246,7 +237,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
 
     @Override
     public CompletableFuture<Boolean> keepsVersionsOf(String key) {
-        return Call.start(threads, "HEAD " + key, stallTimeout, _ -> {
+        return call("HEAD " + key, stallTimeout, _ -> {
             String version = holderOf(key)
                     .headObject(request -> request.bucket(bucket).key(key))
                     .versionId();
@@ -279,9 +270,13 @@ public final class S3BlobStore implements BlobStore, Closeable {
                 .toList();
     }
 
+    private <T> CompletableFuture<T> call(String description, Duration timeout, Call.Request<T> request) {
+        return Call.start(threads, description, learnt, timeout, request);
+    }
+
     @SuppressWarnings("NullAway") // Void has no other value.
     private CompletableFuture<Void> start(String description, Duration timeout, Action action) {
-        return Call.start(threads, description, timeout, call -> {
+        return call(description, timeout, call -> {
             action.send(call);
             return null;
         });

@@ -15,7 +15,7 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
  * @param endpoints one URL, or one for each partition of our own store, or none for Amazon's in that region
  * @param clientName sent with each request, so that our store can count and inject faults by node
  * @param trustedCa PEM certificates to trust in place of the system's
- * @param stallTimeout how long a small request may go without progress
+ * @param stallTimeout how long a small request may go without progress, while the store replies promptly
  */
 public record S3Settings(
         List<URI> endpoints,

@@ -26,6 +26,11 @@ final class UnfitWriters {
     /** After an outage, nodes get back to the store at different moments. The first do not yet count against the last. */
     private static final long STORE_RECOVERY_MILLIS = 2_000;
 
+    /** A store that has kept one node in so many waiting, and then answered it, is slow. One zone's fault seldom heals as it spreads. */
+    private static final int SLOW_FOR_ONE_NODE_IN = 50;
+
+    private static final int SLOW_FOR_FEWEST_NODES = 3;
+
     private static final long STORE_PENALTY_MILLIS = 5_000;
     /** A node that gives up a takeover stops reading, and looks well. */
     private static final long TAKEOVER_PENALTY_MILLIS = 60_000;
@@ -77,8 +82,11 @@ final class UnfitWriters {
     /** Sets {@link NodeState#troubled}, and returns the nodes for which it changed. */
     List<NodeState> judge(Collection<NodeState> everyNode, long nowMillis) {
         if (!cutFromStore.isEmpty() && othersReachStore(everyNode, nowMillis) && !isSlowPair(everyNode, nowMillis)) {
-            cutFromStore.forEach(
-                    node -> troubledUntilMillis.merge(node, nowMillis + storePenaltyMillis(node), Math::max));
+            long patience = isSlowForMany(everyNode, nowMillis) ? FailureTimers.PAIR_PATIENCE : STORE_CUT_MILLIS;
+            for (NodeState node : cutFromStore) {
+                if (node.troubled || node.status.storeFailingMillis() >= patience)
+                    troubledUntilMillis.merge(node, nowMillis + storePenaltyMillis(node), Math::max);
+            }
         }
         hung.forEach(node -> troubledUntilMillis.merge(node, nowMillis + STORE_PENALTY_MILLIS, Math::max));
         blamedByPeers(nowMillis)
@@ -116,6 +124,15 @@ final class UnfitWriters {
                             && nowMillis - slowAt < FailureTimers.PAIR_MEMORY
                             && node.status.storeFailingMillis() < FailureTimers.PAIR_PATIENCE;
                 });
+    }
+
+    /** Among many nodes, some always have a good moment. A successor would wait as long, and its takeover adds to the store's work. */
+    private boolean isSlowForMany(Collection<NodeState> everyNode, long nowMillis) {
+        long answeredLate = storeDoubtedAtMillis.entrySet().stream()
+                .filter(doubted -> nowMillis - doubted.getValue() < FailureTimers.PAIR_PATIENCE
+                        && doubted.getKey().status.storeFailingMillis() < STORE_DOUBT_MILLIS)
+                .count();
+        return answeredLate >= Math.max(SLOW_FOR_FEWEST_NODES, everyNode.size() / SLOW_FOR_ONE_NODE_IN);
     }
 
     /** Only a node with copies is sure to be trying. */

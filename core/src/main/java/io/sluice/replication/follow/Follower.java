@@ -47,6 +47,9 @@ public final class Follower {
     private static final long TWIN_POLL_MILLIS = 200;
     private static final long FAREWELL_MILLIS = 3_000;
 
+    /** On a very slow store a read begins this often at most, whether or not the last has ended. A proof is then this much older than a read is long. */
+    private static final long OVERLAPPING_READS_MILLIS = 1_500;
+
     private final NodeContext node;
     private final Consumer<String> onSealed;
     private final Consumer<String> onDamaged;
@@ -265,6 +268,13 @@ public final class Follower {
     private void startRead(String writer, List<Copy> group) {
         reading.add(writer);
         group.forEach(copy -> copy.source().onRead(node.now()));
+        boolean overlaps = node.bucket().health().isVerySlow();
+        if (overlaps) {
+            node.fibers().start(() -> {
+                node.fibers().sleep(OVERLAPPING_READS_MILLIS);
+                allowNextRead(writer);
+            });
+        }
         node.fibers().start(() -> {
             try {
                 if (writer.equals(UNKNOWN)) headReader.findOwners(group);
@@ -275,9 +285,13 @@ public final class Follower {
                 LOG.error("cannot follow {}: {}", group.getFirst().shard(), e.getMessage());
                 onDamaged.accept(writer);
             }
-            reading.remove(writer);
-            wake.raise();
+            if (!overlaps) allowNextRead(writer);
         });
+    }
+
+    private void allowNextRead(String writer) {
+        reading.remove(writer);
+        wake.raise();
     }
 
     private void handle(Transport.Action action, UnaryOperator<byte[]> handler) {

@@ -266,9 +266,10 @@ public final class PrimaryTerm {
         return stored.thenCompose(_ -> released);
     }
 
-    /** A record is durable. It is acknowledged now, or with its checkpoint if the store is throttling this node. */
+    /** A record is durable. It is acknowledged now, or with its checkpoint if the store is very slow or is throttling this node. */
     private void onConfirmed(long slot, long maxSeqNo, boolean mayHold, Runnable acknowledge) {
-        if (mayHold && node.bucket().budget().isThrottled() && running() && !isPublished(maxSeqNo)) {
+        boolean slowToPublish = node.bucket().budget().isThrottled() || node.bucket().health().isVerySlow();
+        if (mayHold && slowToPublish && running() && !isPublished(maxSeqNo)) {
             held.hold(slot, maxSeqNo, acknowledge);
         } else {
             held.releaseAll();

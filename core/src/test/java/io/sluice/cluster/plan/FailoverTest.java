@@ -227,6 +227,23 @@ class FailoverTest {
         assertThat(pair.primariesOn(first).isEmpty()).isEqualTo(replaced);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 5, 3100, false", "3, 5, 10000, true", "3, 11, 3100, true", "2, 5, 3100, true"})
+    void aStoreThatHasLatelyBeenSlowForSeveralNodesGivesAWriterLonger(
+            int nodes, int secondsAgo, long failingMillis, boolean replaced) {
+        List<String> others = cluster.running.keySet().stream()
+                .filter(name -> !name.equals(writer))
+                .limit(nodes)
+                .toList();
+        others.forEach(name -> cluster.change(name, node -> node.storeFailingMillis = 2_000));
+        cluster.run(Duration.ofSeconds(1));
+        others.forEach(name -> cluster.change(name, node -> node.storeFailingMillis = 0));
+        cluster.run(Duration.ofSeconds(secondsAgo));
+        cluster.change(writer, node -> node.storeFailingMillis = failingMillis);
+        cluster.run(Duration.ofSeconds(2));
+        assertThat(cluster.primariesOn(writer).isEmpty()).isEqualTo(replaced);
+    }
+
     @Test
     void whenEverySuccessorIsSlowEachGetsLongerThanTheLast() {
         cluster.change(writer, node -> node.storeFailingMillis = 3_100);
