@@ -53,7 +53,11 @@ public final class StoreHealth {
 
     /** Whether two requests in a row would use up most of a proof's life. */
     public boolean isVerySlow() {
-        return Math.max(usualMillis(), Math.max(reads.latestMillis(), writes.latestMillis())) >= VERY_SLOW_MILLIS;
+        return slowMillis() >= VERY_SLOW_MILLIS;
+    }
+
+    private long slowMillis() {
+        return Math.max(usualMillis(), Math.max(reads.latestMillis(), writes.latestMillis()));
     }
 
     /** How much slower the store is for this node than for others, in words, or null. */
@@ -72,15 +76,16 @@ public final class StoreHealth {
     /**
      * For how long this node has been unfit to hold primaries: urgent requests were sent with no answer to any, or one of
      * them kept failing. A 503 SlowDown is an answer. A write counts only once it is known to work elsewhere, since nodes that
-     * only read would otherwise look better than every writer.
+     * only read would otherwise look better than every writer. The time that a very slow store takes over any answer does not count.
      */
     public long failingMillis() {
         long now = clock.millis();
-        return streaks.stream()
+        long longest = streaks.stream()
                 .filter(streak -> streak.isUrgent()
                         && (streak.storeRequest().stores() ? streak.isOnlyHere() : !streak.isThrottled()))
                 .mapToLong(streak -> now - streak.sinceMillis())
                 .reduce(unansweredSince < 0 ? 0 : now - unansweredSince, Math::max);
+        return isVerySlow() ? Math.max(0, longest - slowMillis()) : longest;
     }
 
     /** The urgent write that has been failing longest, if that is at least so long. */

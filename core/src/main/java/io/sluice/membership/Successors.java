@@ -53,7 +53,7 @@ final class Successors {
         // In an outage nobody could do better, and afterwards this node gets its time to recover.
         if (2 * fit.size() <= ranked.size()) outageSeenAt = now;
         long patience =
-                node.bucket().budget().wasRefusedLately() ? MembershipTimes.THROTTLED_PATIENCE : STORE_FAILING_MILLIS;
+                node.bucket().budget().wasRefusedLately() || node.bucket().health().isVerySlow() ? MembershipTimes.THROTTLED_PATIENCE : STORE_FAILING_MILLIS;
         boolean failing = Math.min(rollFailingMillis, now - outageSeenAt) >= patience;
         PeerContact own = poller.contact(node.name());
         boolean writes = settled && own != null && own.holdsPrimaries();
