@@ -62,6 +62,21 @@ final class ControllerLease {
         return response != null && response.process().isOrSucceeds(entry);
     }
 
+    /** Whether enough members are out of its hearing to have elected another, which only a read of the roll would show. */
+    boolean isOutnumbered() {
+        List<Roll.Entry> live = roll.stored().liveEntries();
+        return 2 * live.stream().filter(this::isSilent).count() > live.size();
+    }
+
+    /** One that refuses calls has ended, and elects nobody. */
+    private boolean isSilent(Roll.Entry entry) {
+        PeerContact contact = poller.contact(entry.name());
+        return contact != null
+                && !contact.refuses()
+                && contact.askedAt != null
+                && contact.askedAt.ageMillis() >= SafetyTimes.ANSWER_LEASE;
+    }
+
     private boolean hearsMostOf(Roll members) {
         List<Roll.Entry> live = members.liveEntries();
         return 2 * live.stream().filter(this::hasAnsweredLately).count() > live.size();

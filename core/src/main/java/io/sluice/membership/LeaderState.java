@@ -87,7 +87,10 @@ final class LeaderState implements Poller.Caller {
     }
 
     void publish() {
-        if (plannerDriver != null && isInOffice()) {
+        // Its orders would take shards from a successor's primaries, to nodes that the successor cannot reach. It goes on once the
+        // roll has its verdicts, or takes no writes, and so no bid either.
+        boolean mayBeReplaced = controllerLease.isOutnumbered() && roll.failingMillis() < MembershipTimes.SILENCE;
+        if (plannerDriver != null && isInOffice() && !mayBeReplaced) {
             plannerDriver.publish(this::drop);
             // Its own node confirms changes of the catalog, and so must know of every node that it vouches for.
             followerState.accept(plannerDriver.history().since(LayoutVersion.of(followerState.layout())));
