@@ -25,6 +25,9 @@ public final class StoreHealth {
 
     private static final long VERY_SLOW_MILLIS = SafetyTimes.PROOF_LEASE * 2 / 5;
 
+    /** Too little to blame a node, and too much to take it for a witness that the store is well. */
+    private static final long VERY_SLOW_COUNTS_AS_MILLIS = 1_000;
+
     private final Clock clock;
     /** Oldest first. */
     private final Set<FailureStreak> streaks = new LinkedHashSet<>();
@@ -85,7 +88,7 @@ public final class StoreHealth {
                         && (streak.storeRequest().stores() ? streak.isOnlyHere() : !streak.isThrottled()))
                 .mapToLong(streak -> now - streak.sinceMillis())
                 .reduce(unansweredSince < 0 ? 0 : now - unansweredSince, Math::max);
-        return isVerySlow() ? Math.max(0, longest - slowMillis()) : longest;
+        return isVerySlow() ? Math.max(VERY_SLOW_COUNTS_AS_MILLIS, longest - slowMillis()) : longest;
     }
 
     /** The urgent write that has been failing longest, if that is at least so long. */
