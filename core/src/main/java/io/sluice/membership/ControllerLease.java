@@ -64,6 +64,7 @@ final class ControllerLease {
 
     /** Whether enough members are out of its hearing to have elected another, which only a read of the roll would show. */
     boolean isOutnumbered() {
+        if (mayVouch()) return false;
         List<Roll.Entry> live = roll.stored().liveEntries();
         return 2 * live.stream().filter(this::isSilent).count() > live.size();
     }

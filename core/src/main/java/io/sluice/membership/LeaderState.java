@@ -87,15 +87,24 @@ final class LeaderState implements Poller.Caller {
     }
 
     void publish() {
-        // Its orders would take shards from a successor's primaries, to nodes that the successor cannot reach. It goes on once the
-        // roll has its verdicts, or takes no writes, and so no bid either.
-        boolean mayBeReplaced = controllerLease.isOutnumbered() && roll.failingMillis() < MembershipTimes.SILENCE;
-        if (plannerDriver != null && isInOffice() && !mayBeReplaced) {
+        if (plannerDriver != null && isInOffice()) {
             plannerDriver.publish(this::drop);
             // Its own node confirms changes of the catalog, and so must know of every node that it vouches for.
-            followerState.accept(plannerDriver.history().since(LayoutVersion.of(followerState.layout())));
+            followerState.accept(ordersSince(plannerDriver, LayoutVersion.of(followerState.layout())));
         }
         roll.flush();
+    }
+
+    /**
+     * None while it may have a successor, or it would take shards to nodes which that cannot reach. It goes on once the roll has its
+     * verdicts, or takes no write, and so no bid either.
+     */
+    private List<byte[]> ordersSince(PlannerDriver driver, LayoutVersion known) {
+        List<byte[]> deltas = driver.history().since(known);
+        boolean withheld = !deltas.isEmpty()
+                && controllerLease.isOutnumbered()
+                && roll.failingMillis() < MembershipTimes.SILENCE;
+        return withheld ? List.of() : deltas;
     }
 
     void onNudge(String name) {
@@ -233,7 +242,7 @@ final class LeaderState implements Poller.Caller {
                         : null,
                 successors.isInvited(contact),
                 planner.requestShare(contact.name, poller.now()),
-                plannerDriver.history().since(known.layout()));
+                ordersSince(plannerDriver, known.layout()));
     }
 
     @Override

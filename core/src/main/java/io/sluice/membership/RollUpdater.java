@@ -45,6 +45,9 @@ final class RollUpdater {
     private boolean cloned;
     private long writingSince = Long.MAX_VALUE;
 
+    /** The last change that was noted only to renew the lease. */
+    private long renewal = -1;
+
     RollUpdater(MemberContext node, Candidacy.Victory victory, BooleanSupplier inOffice, Runnable onStored) {
         this.node = node;
         this.inOffice = inOffice;
@@ -147,11 +150,21 @@ final class RollUpdater {
     private void write() {
         while (changes.await(() -> !entries.isStored(entries.changes()) || !inOffice.getAsBoolean(), Fibers.FOREVER)
                 && inOffice.getAsBoolean()) {
+            if (isPointless()) {
+                writingSince = Long.MAX_VALUE;
+                node.fibers().sleep(RETRY_MILLIS);
+                continue;
+            }
             writingSince = Math.min(writingSince, node.now());
             var _ = readInTime();
             boolean written = !deposed && known != null && replace(known);
             node.fibers().sleep(written ? WRITE_GAP_MILLIS : RETRY_MILLIS);
         }
+    }
+
+    /** On a very slow store, a write that only stands in for a read takes longer than the lease, and makes the reads go round again. */
+    private boolean isPointless() {
+        return entries.changes() == renewal && node.bucket().health().isVerySlow();
     }
 
     private boolean replace(StoredRoll.Found found) {
@@ -160,7 +173,7 @@ final class RollUpdater {
         Roll next = new Roll(last.epoch(), change, entries.list(), 0, orders, office);
         if (!next.equals(last)) possible.add(next);
         Moment sentAt = Moment.now(node.fibers());
-        StoredRoll.Found written = node.replaceRoll(found, next, inOffice);
+        StoredRoll.Found written = node.replaceRoll(found, next, () -> inOffice.getAsBoolean() && !isPointless());
         if (written == null) return false;
         known = written;
         possible.retainAll(List.of(next));
@@ -177,7 +190,10 @@ final class RollUpdater {
     private void check() {
         while (inOffice.getAsBoolean()) {
             long wait = checkGapMillis() - leasedAt.ageMillis();
-            if (wait <= 0 && !readInTime()) writeAgain();
+            if (wait <= 0 && !readInTime()) {
+                if (entries.isStored(entries.changes())) renewal = entries.noteChange();
+                flush();
+            }
             node.fibers().sleep(Math.max(wait, RETRY_MILLIS));
         }
     }
@@ -226,6 +242,7 @@ final class RollUpdater {
     }
 
     private void writeAgain() {
+        renewal = -1;
         if (entries.isStored(entries.changes())) entries.noteChange();
         flush();
     }
