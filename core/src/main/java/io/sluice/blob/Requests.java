@@ -1,6 +1,5 @@
 package io.sluice.blob;
 
-import java.util.function.LongConsumer;
 import io.sluice.blob.BlobStore.Blob;
 import io.sluice.blob.BlobStore.Body;
 import io.sluice.blob.BlobStore.Condition;
@@ -9,7 +8,6 @@ import io.sluice.error.Failures;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Store operations that end with a definite outcome, however many tries that takes. For fibers only. */

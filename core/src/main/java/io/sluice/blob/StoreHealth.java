@@ -1,7 +1,7 @@
 package io.sluice.blob;
 
-import io.sluice.runtime.SafetyTimes;
 import io.sluice.runtime.Clock;
+import io.sluice.runtime.SafetyTimes;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;

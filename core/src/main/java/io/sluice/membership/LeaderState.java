@@ -101,9 +101,8 @@ final class LeaderState implements Poller.Caller {
      */
     private List<byte[]> ordersSince(PlannerDriver driver, LayoutVersion known) {
         List<byte[]> deltas = driver.history().since(known);
-        boolean withheld = !deltas.isEmpty()
-                && controllerLease.isOutnumbered()
-                && roll.failingMillis() < MembershipTimes.SILENCE;
+        boolean withheld =
+                !deltas.isEmpty() && controllerLease.isOutnumbered() && roll.failingMillis() < MembershipTimes.SILENCE;
         return withheld ? List.of() : deltas;
     }
 

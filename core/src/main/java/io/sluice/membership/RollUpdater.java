@@ -211,7 +211,8 @@ final class RollUpdater {
         CompletableFuture<Void> read = node.fibers().run(this::read);
         while (!node.fibers().waitFor(read, OVERDUE_MILLIS)) {
             // Under throttling, or on a very slow store, a write would be no quicker, and takes more requests.
-            if (node.bucket().budget().wasRefusedLately() || node.bucket().health().isVerySlow()) continue;
+            if (node.bucket().budget().wasRefusedLately()
+                    || node.bucket().health().isVerySlow()) continue;
             overdueRead = read;
             return false;
         }

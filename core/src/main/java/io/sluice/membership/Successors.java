@@ -52,8 +52,10 @@ final class Successors {
         List<PeerContact> fit = ranked.stream().filter(Successors::isFit).toList();
         // In an outage nobody could do better, and afterwards this node gets its time to recover.
         if (2 * fit.size() <= ranked.size()) outageSeenAt = now;
-        long patience =
-                node.bucket().budget().wasRefusedLately() || node.bucket().health().isVerySlow() ? MembershipTimes.THROTTLED_PATIENCE : STORE_FAILING_MILLIS;
+        long patience = node.bucket().budget().wasRefusedLately()
+                        || node.bucket().health().isVerySlow()
+                ? MembershipTimes.THROTTLED_PATIENCE
+                : STORE_FAILING_MILLIS;
         boolean failing = Math.min(rollFailingMillis, now - outageSeenAt) >= patience;
         PeerContact own = poller.contact(node.name());
         boolean writes = settled && own != null && own.holdsPrimaries();

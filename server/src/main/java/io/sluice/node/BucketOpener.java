@@ -1,6 +1,5 @@
 package io.sluice.node;
 
-import java.util.concurrent.CompletableFuture;
 import io.sluice.binary.Formats;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.Bucket;
@@ -14,6 +13,7 @@ import io.sluice.runtime.Fibers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +24,9 @@ record BucketOpener(
         String address,
         ShardDisk disk,
         @Nullable String wanted) {
-    static final String WAITING = "this node is starting, and waits for the blob store, which has been failing its requests."
-            + " It cannot tell whether its disk is current until then. Its log has the cause";
+    static final String WAITING =
+            "this node is starting, and waits for the blob store, which has been failing its requests."
+                    + " It cannot tell whether its disk is current until then. Its log has the cause";
 
     /** A busy machine's first requests can take seconds. */
     private static final long OUTAGE_MILLIS = 5_000;
@@ -35,7 +36,8 @@ record BucketOpener(
     /** Waits until the opening has ended, or the store has kept failing it. */
     boolean meetsOutage(CompletableFuture<?> opening) {
         while (!fibers.waitFor(opening, LOOK_EVERY_MILLIS)) {
-            if (bucket.health().failingMillis() >= OUTAGE_MILLIS && bucket.health().hasFailedRepeatedly()) return true;
+            if (bucket.health().failingMillis() >= OUTAGE_MILLIS
+                    && bucket.health().hasFailedRepeatedly()) return true;
         }
         return false;
     }

@@ -97,7 +97,8 @@ final class DownloadBrake implements IntConsumer {
             return;
         }
         long untilNanos = nanos.getAsLong() + bytes * NANOS_PER_BYTE;
-        for (long left; searchDelayNanos.getAsLong() > LONG_QUEUE_NANOS && (left = untilNanos - nanos.getAsLong()) > 0; )
+        for (long left;
+                searchDelayNanos.getAsLong() > LONG_QUEUE_NANOS && (left = untilNanos - nanos.getAsLong()) > 0; )
             sleepNanos.accept(Math.min(left, LOOK_AGAIN_NANOS));
     }
 

@@ -1,6 +1,5 @@
 package io.sluice.node;
 
-import io.sluice.rest.WaitingServer;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
@@ -44,6 +43,7 @@ import io.sluice.replication.takeover.Retirement;
 import io.sluice.replication.takeover.SlotWaivers;
 import io.sluice.rest.RestServer;
 import io.sluice.rest.Route;
+import io.sluice.rest.WaitingServer;
 import io.sluice.rest.admin.AdminEndpoints;
 import io.sluice.rest.admin.cluster.StalenessSetting;
 import io.sluice.rest.admin.rebuild.SwitchedTasks;

@@ -1,10 +1,10 @@
 package io.sluice.rest;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.vertx.core.buffer.Buffer;
 import io.sluice.error.SluiceException;
 import io.sluice.security.Security;
 import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
@@ -45,11 +45,12 @@ public final class WaitingServer implements AutoCloseable {
                         .toString())
                 : Buffer.buffer(error.body());
         // A client that is still sending would see a reset and not the answer.
-        request.end().onSuccess(_ -> request.response()
-                .setStatusCode(error.status())
-                .putHeader(HttpHeaders.CONTENT_TYPE, error.contentType())
-                .putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE)
-                .end(body));
+        request.end()
+                .onSuccess(_ -> request.response()
+                        .setStatusCode(error.status())
+                        .putHeader(HttpHeaders.CONTENT_TYPE, error.contentType())
+                        .putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE)
+                        .end(body));
     }
 
     /** Returns once the port is free. */

@@ -2,17 +2,17 @@ package io.sluice.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.sluice.id.ShardId;
 import io.sluice.cluster.Layout;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.Map;
-import java.util.List;
+import io.sluice.id.ShardId;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class DownloadBrakeTest {
     private final AtomicLong sleptNanos = new AtomicLong();

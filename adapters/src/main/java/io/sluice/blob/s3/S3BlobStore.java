@@ -67,7 +67,8 @@ public final class S3BlobStore implements BlobStore, Closeable {
 
     @Override
     public CompletableFuture<Start> getStart(String key, int maxBytes) {
-        return call("GET the start of " + key,
+        return call(
+                "GET the start of " + key,
                 stallTimeout,
                 call -> download(call, key).start(maxBytes));
     }
@@ -96,7 +97,8 @@ public final class S3BlobStore implements BlobStore, Closeable {
             case Condition.Absent _ -> request.ifNoneMatch("*");
             case Condition.Matches(String etag) -> request.ifMatch(etag);
         }
-        return call("PUT " + key,
+        return call(
+                "PUT " + key,
                 timeoutFor(body),
                 call -> holderOf(key)
                         .putObject(request.checksumCRC32C(call.checksumOf(body)).build(), call.sending(body))
@@ -138,7 +140,8 @@ public final class S3BlobStore implements BlobStore, Closeable {
 
     @Override
     public CompletableFuture<String> startUpload(String key) {
-        return call("start upload of " + key,
+        return call(
+                "start upload of " + key,
                 stallTimeout,
                 _ -> holderOf(key)
                         .createMultipartUpload(
@@ -208,7 +211,8 @@ public final class S3BlobStore implements BlobStore, Closeable {
 
     @Override
     public CompletableFuture<List<Upload>> listUploads() {
-        return call("LIST uploads",
+        return call(
+                "LIST uploads",
                 stallTimeout.multipliedBy(2),
                 _ -> partitions.stream()
                         .flatMap(s3 -> s3
@@ -223,7 +227,8 @@ public final class S3BlobStore implements BlobStore, Closeable {
 
     @Override
     public CompletableFuture<List<Upload>> listUploadsOf(String key) {
-        return call("LIST uploads of " + key,
+        return call(
+                "LIST uploads of " + key,
                 stallTimeout.multipliedBy(2),
                 _ -> holderOf(key)
                         .listMultipartUploads(

@@ -36,8 +36,8 @@ final class StallTimeout {
 
     /** A small request's reply has begun. */
     synchronized void onReply(long waitedNanos) {
-        slowestNanos = Math.max(
-                Math.min(waitedNanos, scoutWaitsNanos()), (long) (KEPT_AT_EACH_REPLY * (double) slowestNanos));
+        slowestNanos =
+                Math.max(Math.min(waitedNanos, scoutWaitsNanos()), (long) (KEPT_AT_EACH_REPLY * (double) slowestNanos));
     }
 
     synchronized boolean tryBeginScout() {

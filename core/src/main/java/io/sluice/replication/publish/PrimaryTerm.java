@@ -268,7 +268,8 @@ public final class PrimaryTerm {
 
     /** A record is durable. It is acknowledged now, or with its checkpoint if the store is very slow or is throttling this node. */
     private void onConfirmed(long slot, long maxSeqNo, boolean mayHold, Runnable acknowledge) {
-        boolean slowToPublish = node.bucket().budget().isThrottled() || node.bucket().health().isVerySlow();
+        boolean slowToPublish =
+                node.bucket().budget().isThrottled() || node.bucket().health().isVerySlow();
         if (mayHold && slowToPublish && running() && !isPublished(maxSeqNo)) {
             held.hold(slot, maxSeqNo, acknowledge);
         } else {
