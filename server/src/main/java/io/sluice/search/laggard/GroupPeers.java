@@ -13,7 +13,7 @@ final class GroupPeers {
     static final long UNMEASURED = 0;
     private static final long BELIEVED_NANOS = 3_000_000_000L;
     /** So the others' clients grow by half at most. */
-    private static final int NODES_FOR_EACH_ASIDE = 3;
+    static final int NODES_FOR_EACH_ASIDE = 3;
 
     /** @param usualNanos what its own round trips have been taking, or {@link #UNMEASURED} */
     record Word(long usualNanos, boolean aside) {

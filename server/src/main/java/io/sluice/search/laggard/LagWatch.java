@@ -1,6 +1,7 @@
 package io.sluice.search.laggard;
 
 import io.sluice.cluster.ClusterView;
+import io.sluice.cluster.Layout;
 import io.sluice.schema.OneField;
 import io.sluice.search.laggard.GroupPeers.Word;
 import io.sluice.transport.Broadcast;
@@ -32,6 +33,8 @@ public final class LagWatch {
     private static final Duration TRIP_TIMEOUT = Duration.ofSeconds(3);
     /** A node that fills more of its processors is overloaded. Its clients would only overload the next one. */
     private static final double BUSY_SHARE = 0.75;
+    /** One of a shard's last copies that fills more has no room for a burst. */
+    private static final double PRESSED_SHARE = 0.6;
     /** Several of the kernel's time slices, since a thread that wakes gets its first at once. */
     private static final long EXERCISE_NANOS = 30_000_000;
 
@@ -44,9 +47,12 @@ public final class LagWatch {
     private final BooleanSupplier isSearched;
     private final GroupPeers groupPeers;
     private final LatenessScore lateness;
+    private final LastCopies lastCopies;
 
     private volatile long usualNanos = GroupPeers.UNMEASURED;
     private volatile @Nullable String reason;
+    private volatile boolean keepsPrimaries;
+    private volatile boolean relieved;
     private volatile boolean mateIsSearched;
 
     private @Nullable String quickest;
@@ -67,6 +73,7 @@ public final class LagWatch {
         this.vitals = vitals;
         this.isSearched = isSearched;
         this.groupPeers = new GroupPeers(cluster.localNode());
+        this.lastCopies = new LastCopies(cluster.localNode());
         this.reviewedAtNanos = vitals.nanos();
         this.tripEndedAtNanos = reviewedAtNanos;
         this.busyNanosBefore = vitals.busyNanos();
@@ -76,19 +83,24 @@ public final class LagWatch {
     public void start() {
         transport.register(TRIP, (_, request) -> {
             if (OneField.flag(request)) mateIsSearched = true;
-            return CompletableFuture.completedFuture(new Word(usualNanos, isAside()).encode());
+            return CompletableFuture.completedFuture(new Word(usualNanos, isSlow()).encode());
         });
         transport.register(EXERCISE, (_, _) -> timeExercise().thenApply(nanos -> OneField.of(nanos)));
         scheduleTrip(SECOND);
     }
 
+    /** Whether a load balancer should send its clients elsewhere. */
     public boolean isAside() {
+        return isSlow() || relieved;
+    }
+
+    private boolean isSlow() {
         return reason != null;
     }
 
-    /** Why it is aside, for an operator, or null. */
+    /** Why the controller should treat it as slow, or null. A writer that is aside keeps its primaries until it has lost enough time. */
     public @Nullable String reason() {
-        return reason;
+        return keepsPrimaries ? null : reason;
     }
 
     private void scheduleTrip(long delayNanos) {
@@ -102,6 +114,7 @@ public final class LagWatch {
         if (!watching || all.isEmpty()) {
             usualNanos = GroupPeers.UNMEASURED;
             reason = null;
+            relieved = false;
             scheduleTrip(SECOND);
             return;
         }
@@ -136,7 +149,7 @@ public final class LagWatch {
         reviewedAtNanos = now;
         // What the mates say must be known beforehand, since a starved node hears it too late.
         quickest = null;
-        if (!lateness.isLagging() || !lateness.isNone()) return;
+        if (!lateness.isLagging() || !(lateness.isNone() || keepsPrimaries)) return;
         // Without its clients a starved node is quick. Only work shows whether it can get a processor.
         timeExercise().thenAcceptAsync(this::onExercised, this::onOwnThread);
     }
@@ -148,6 +161,8 @@ public final class LagWatch {
 
     /** Where every node is short of processors, its clients are no better off elsewhere. */
     private void onExercised(long tookNanos) {
+        if (!isNear(tookNanos, EXERCISE_NANOS)) lateness.lose(SECOND - SECOND * EXERCISE_NANOS / tookNanos);
+        if (!lateness.isNone()) return;
         acquitIfNear(tookNanos, EXERCISE_NANOS);
         if (!lateness.isLagging() || ++failedExercises % FAILED_EXERCISES_PER_COMPARISON != 0) return;
         long askedAtNanos = vitals.nanos();
@@ -160,7 +175,25 @@ public final class LagWatch {
     }
 
     private void acquitIfNear(long tookNanos, long bestNanos) {
-        if (lateness.isLagging() && tookNanos < 5 * bestNanos / 2) lateness.acquit(vitals.nanos());
+        if (lateness.isLagging() && isNear(tookNanos, bestNanos)) lateness.acquit(vitals.nanos());
+    }
+
+    private static boolean isNear(long tookNanos, long bestNanos) {
+        return tookNanos < 5 * bestNanos / 2;
+    }
+
+    private boolean isWriter() {
+        Layout.Member own = cluster.layout().nodes().get(cluster.localNode());
+        return own != null && own.seat().writer();
+    }
+
+    /** It lasts as long as the copies are missing, since without its clients the node is no longer pressed. */
+    private void relieveIfNeeded(double share) {
+        boolean next = (relieved || share > PRESSED_SHARE) && lastCopies.deserveRelief(cluster.layout());
+        if (next == relieved) return;
+        relieved = next;
+        if (next) LOG.warn("it leaves its clients to other nodes, since it is busy and its shards lack half their replicas");
+        else LOG.info("takes clients again, since its shards can spare it");
     }
 
     private void judge(@Nullable String answeredFirst, long dueNanos, long now) {
@@ -175,6 +208,8 @@ public final class LagWatch {
         long before = usualNanos;
         usualNanos = before == GroupPeers.UNMEASURED ? took : before + (long) (weight * (double) (took - before));
 
+        relieveIfNeeded(shareSinceLastTrip);
+
         long theirs = groupPeers.usualNanos(now);
         long late = LatenessScore.lateness(took, theirs);
         // As an overload begins, the means are still those of before: its own share, and its mates' trips.
@@ -187,8 +222,9 @@ public final class LagWatch {
         }
         quickest = late == 0 && !lateness.isGrave() ? answeredFirst : null;
 
-        boolean stepsAside = lateness.isLagging() && groupPeers.canSpareThisNode(isAside(), now);
-        if (stepsAside == isAside()) return;
+        boolean stepsAside = lateness.isLagging() && groupPeers.canSpareThisNode(isSlow(), now);
+        keepsPrimaries = stepsAside && (keepsPrimaries || !isSlow()) && isWriter() && !lateness.isWorthAMove();
+        if (stepsAside == isSlow()) return;
         if (stepsAside) {
             reason =
                     ("it has stepped aside, since it is slow though its processors are not full. A round trip took %d ms,"

@@ -17,7 +17,11 @@ final class LatenessScore {
 
     private static final int MOST_DOUBLINGS = 4;
 
+    /** Twice what writes wait for a hand-over on a busy cluster, where a bulk needs many writers. */
+    private static final long WORTH_A_MOVE_NANOS = 2_000_000_000;
+
     private long owedNanos;
+    private long lostWhileLaggingNanos;
     private long countedAtNanos;
     private boolean lastWasLate;
     private boolean lagging;
@@ -42,6 +46,7 @@ final class LatenessScore {
                 + (lastWasLate ? lateNanos : Math.min(lateNanos, MOST_FROM_ONE_TRIP_NANOS));
         lastWasLate = lateNanos > 0;
         if (lagging) {
+            lose(lateNanos - forgiven);
             owedNanos = Math.min(owedNanos, LAGGING_NANOS << doublings);
         } else if (owedNanos >= LAGGING_NANOS) {
             // Some nodes are slow only with their clients, and each return costs those a bad second.
@@ -49,8 +54,19 @@ final class LatenessScore {
             doublings = relapsed ? Math.min(MOST_DOUBLINGS, doublings + 1) : 0;
             owedNanos = LAGGING_NANOS << doublings;
             lagging = true;
+            lostWhileLaggingNanos = 0;
             changedAtNanos = now;
         }
+    }
+
+    /** For time that a laggard has lost, and that its round trips do not show. */
+    void lose(long nanos) {
+        lostWhileLaggingNanos = Math.max(0, lostWhileLaggingNanos + nanos);
+    }
+
+    /** Whether staying has cost its writes more than moving them would. Most laggards had one bad spell, which is over. */
+    boolean isWorthAMove() {
+        return lagging && lostWhileLaggingNanos >= WORTH_A_MOVE_NANOS;
     }
 
     boolean isNone() {

@@ -231,9 +231,8 @@ final class BusyCluster implements Clock {
 
     private void plan() {
         for (BusyNode node : nodes) {
-            boolean aside = node.lag.isAside();
-            if (aside ? reportedSlow.add(node) : reportedSlow.remove(node))
-                planned.setSlow(node.view.localNode(), aside);
+            boolean slow = node.lag.reason() != null;
+            if (slow ? reportedSlow.add(node) : reportedSlow.remove(node)) planned.setSlow(node.view.localNode(), slow);
         }
         Layout before = planned.layout();
         planned.step();

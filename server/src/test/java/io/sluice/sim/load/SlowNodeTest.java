@@ -48,6 +48,19 @@ final class SlowNodeTest {
     }
 
     @Test
+    void aWriterWithOneBadSpellStepsAsideAndKeepsItsPrimaries() {
+        BusyCluster cluster = behindBalancer(4);
+        BusyNode victim = cluster.someWriters(1).getFirst();
+        victim.linkMicros = 50_000;
+        cluster.run(1);
+        victim.linkMicros = cluster.matesOf(victim).getFirst().linkMicros;
+        assertThat(cluster.run(3).aside).containsExactly(victim.number);
+        cluster.run(15);
+        assertThat(cluster.run(1).aside).isEmpty();
+        assertThat(cluster.someWriters(4)).containsExactly(victim);
+    }
+
+    @Test
     void aNodeThatStuttersStepsAside() {
         BusyCluster cluster = behindBalancer(8);
         BusyNode victim = cluster.someReplicas(1).getFirst();
