@@ -32,6 +32,7 @@ final class SearchReplay {
     private final AtomicInteger taken = new AtomicInteger();
     private final AtomicInteger answered = new AtomicInteger();
     private final AtomicInteger running = new AtomicInteger();
+    private final FallingCost cost = new FallingCost();
 
     /** The newest go first. */
     SearchReplay(List<PastSearch> searches, Catalog catalog) {
@@ -77,7 +78,9 @@ final class SearchReplay {
         WarmUpRequests.Request request =
                 new WarmUpRequests.Request(past.index(), past.route(), past.params(), past.body() + padding);
         try {
+            long startNanos = System.nanoTime();
             send.accept(request);
+            cost.add(System.nanoTime() - startNanos);
             if ((turn + 1) % ONE_REPEATED_IN == 0) send.accept(request);
             answered.incrementAndGet();
         } catch (RuntimeException e) {
@@ -94,6 +97,10 @@ final class SearchReplay {
     /** Whether it still has fewer answers than searches. */
     boolean isInFirstPass() {
         return isRunning() && answered() < requests.size();
+    }
+
+    boolean hasStoppedGettingQuicker() {
+        return cost.hasSettled();
     }
 
     int answered() {

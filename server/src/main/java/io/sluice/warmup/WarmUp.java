@@ -45,6 +45,9 @@ public final class WarmUp {
     /** It is 9 s of the usual minute, since a restarted node must serve within 10. */
     private static final double SHARE_OF_LIMIT_UNREADY = 0.15;
 
+    /** A node that has hardly been searched need not be ready for a surge. */
+    private static final int SEARCHES_BEFORE_A_DRILL = 5_000;
+
     private static final int WINDOWS_IN_LIMIT = 60;
     private static final int MOST_STREAMS = 4;
     private static final long SAVE_EVERY_MILLIS = 30_000;
@@ -78,6 +81,7 @@ public final class WarmUp {
     private volatile boolean tookClients;
     private volatile boolean stopped;
     private long restEndMillis;
+    private boolean drilled;
 
     public WarmUp(Plan plan, SlowStart slowStart, MemoryLedger memory, @Nullable Security security) {
         this.slowStart = slowStart;
@@ -166,10 +170,25 @@ public final class WarmUp {
             Set<ShardId> due = slowStart.awaitDue(restEndMillis - uptimeMillis());
             if (!due.isEmpty()) warm(due, node);
             rehearseWritesIfRested();
+            drillOnceSearched();
             if (uptimeMillis() - savedAtMillis < SAVE_EVERY_MILLIS) continue;
             savedAtMillis = uptimeMillis();
             save(node);
         }
+    }
+
+    private void drillOnceSearched() {
+        if (drilled || searchSample.answered() < SEARCHES_BEFORE_A_DRILL) return;
+        drilled = true;
+        Thread.ofPlatform().name("warm-up-drill").daemon().start(() -> {
+            try {
+                LOG.debug(
+                        "refused {} searches in a drill",
+                        SurgeDrill.run(SurgeDrill.CONNECTIONS, SurgeDrill.PAUSE, () -> !stopped));
+            } catch (IOException | RuntimeException e) {
+                LOG.warn("could not warm up: {}", Failures.unwrap(e).toString());
+            }
+        });
     }
 
     /** A replica sees no real write. */
@@ -235,6 +254,8 @@ public final class WarmUp {
         while (!stopped && slowStart.isCold(shards)) {
             boolean building = replay.isInFirstPass() || !CacheBuilders.SHARED.areIdle();
             if (monitor.isOver(building, compiledMillis(), uptimeMillis())) return;
+            // On a smaller machine the cost also stands still while the compiler is behind.
+            if (hasCoresToSpare && !building && replay.hasStoppedGettingQuicker()) return;
             if (!building && !replay.isRunning()) replayAwaited = false;
             if (!slowStart.isWarm() && hasNoWorkYet() && rounds.areLeft()) {
                 CompilersTurn turn = new CompilersTurn();

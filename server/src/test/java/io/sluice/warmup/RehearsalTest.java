@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,6 +99,35 @@ final class RehearsalTest {
                         null)
                 .awaitOpeningRounds();
         assertThat(root).isEmptyDirectory();
+    }
+
+    @Test
+    void aDrillsSearchesAreRefusedAndToldWhenToComeAgain() throws IOException {
+        assertThat(SurgeDrill.run(20, Duration.ZERO, () -> true)).isEqualTo(20);
+    }
+
+    @Test
+    void aCostHasSettledOnlyOnceItHasStoppedFalling() {
+        FallingCost cost = new FallingCost();
+        for (int search = 1; search <= 2_000; search++) {
+            cost.add(search % 10 == 0 ? 1_000_000 : 1_000_000 / search);
+            assertThat(cost.hasSettled()).isFalse();
+        }
+        for (int search = 0; search < 2_000; search++) cost.add(500);
+        assertThat(cost.hasSettled()).isTrue();
+    }
+
+    @Test
+    void aReplayRestsOnlyWhileTheCompilerHasWork() {
+        AtomicLong now = new AtomicLong();
+        long compilingUntil = 400_000_000;
+        CompilersTurn turn = new CompilersTurn(now::get, () -> Math.min(now.get(), compilingUntil), now::addAndGet);
+        now.set(100_000_000);
+        turn.restWhile(() -> true);
+        assertThat(now).as("three times as long as it worked").hasValue(compilingUntil);
+        now.set(1_000_000_000);
+        turn.restWhile(() -> true);
+        assertThat(now).hasValue(1_050_000_000);
     }
 
     private static int count(ScratchNode scratchNode) {
