@@ -2,6 +2,7 @@ package io.sluice.load;
 
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,20 +18,35 @@ public final class Admission {
     /** With each such rise of the level, the share that enters falls to 1/e. So the control is as steady at any overload. */
     private static final double SPREAD = 0.3;
 
+    /** A recent rate rests on few searches. */
+    private static final double MORE_THAN_USUAL = 1.25;
+
+    private static final double SURGE = 2.5;
+
+    /** After so many nodes are lost, the queues of the first seconds go by themselves, as takeovers end and clients move. */
+    private static final double OUTAGE = 0.2;
+
+    private static final long SETTLING_NANOS = 4_000_000_000L;
+
     private static final long REVIEW_NANOS = 5_000_000;
 
     private final LongSupplier nanos;
     private final FullShards common = new FullShards();
     private final Map<Caller, FullShards> ofHeavyCallers = new ConcurrentHashMap<>();
+    private final UsualRate arrivals;
     private final UsualRate routedAnswers;
     private final UsualRate wideAnswers;
     private volatile long reviewedAt;
+    private volatile long settledAt;
+    private volatile double absentShare;
 
     public Admission(LongSupplier nanos) {
         this.nanos = nanos;
         this.reviewedAt = nanos.getAsLong();
-        this.routedAnswers = new UsualRate(reviewedAt);
-        this.wideAnswers = new UsualRate(reviewedAt);
+        this.settledAt = reviewedAt;
+        this.arrivals = new UsualRate(Duration.ofMillis(150), reviewedAt);
+        this.routedAnswers = new UsualRate(Duration.ofMillis(400), reviewedAt);
+        this.wideAnswers = new UsualRate(Duration.ofMillis(400), reviewedAt);
     }
 
     /** The highest level at which a search enters. The lot is drawn evenly from 0 to below 1. */
@@ -43,14 +59,27 @@ public final class Admission {
         return Math.exp(Math.min(0, 1 - level) / SPREAD);
     }
 
+    /** Call it with each layout. */
+    public void setAbsentShare(double share) {
+        if (share >= OUTAGE && share > absentShare) settledAt = nanos.getAsLong() + SETTLING_NANOS;
+        absentShare = share;
+    }
+
+    /** The nodes that are left share the clients of the others, which is no surge. */
+    private boolean isOver(UsualRate rate, double times) {
+        return rate.isOver(times / (1 - absentShare));
+    }
+
     public static SluiceException refusal() {
         return SluiceException.rejected("too busy: more searches come than can be answered in good time");
     }
 
-    /** Whether such a search enters whatever shards it needs. It is cheap, so ask it first. */
+    /** Whether such a search enters whatever shards it needs. Ask it first, for each search that comes. */
     public boolean admitsAny(Caller caller, double patience) {
+        long now = nanos.getAsLong();
+        arrivals.onEvent(common.worst() <= 1, now);
         if (isCalm()) return true;
-        reviewIfDue(nanos.getAsLong());
+        reviewIfDue(now);
         for (FullShards known : knownTo(caller)) {
             if (known.worst() > patience) return false;
         }
@@ -60,8 +89,8 @@ public final class Admission {
     public boolean admits(SearchJobKind kind, List<ShardId> shards, Caller caller, double patience) {
         for (FullShards known : knownTo(caller)) {
             double level = kind == SearchJobKind.WIDE
-                    ? known.levelForWide(shards, wideAnswers.isExceeded())
-                    : known.levelForRouted(shards, routedAnswers.isExceeded());
+                    ? known.levelForWide(shards, isOver(wideAnswers, MORE_THAN_USUAL))
+                    : known.levelForRouted(shards, isOver(routedAnswers, MORE_THAN_USUAL));
             if (level > patience) return false;
         }
         return true;
@@ -117,8 +146,11 @@ public final class Admission {
         long elapsed = now - reviewedAt;
         if (elapsed < REVIEW_NANOS) return;
         reviewedAt = now;
-        common.review(elapsed, now);
-        ofHeavyCallers.values().forEach(known -> known.review(elapsed, now));
+        FullShards.Times times = now - settledAt < 0
+                ? FullShards.Times.SETTLING
+                : isOver(arrivals, SURGE) ? FullShards.Times.SURGE : FullShards.Times.USUAL;
+        common.review(times, elapsed, now);
+        ofHeavyCallers.values().forEach(known -> known.review(times, elapsed, now));
         ofHeavyCallers.values().removeIf(FullShards::isEmpty);
     }
 }

@@ -10,8 +10,11 @@ import java.util.concurrent.ConcurrentHashMap;
  * patience is held against. Thread-safe: a race only loses a report, and the next answer brings another.
  */
 final class FullShards {
-    /** Levels are divided by this at first, so that a burst can queue. It falls while they refuse searches, since a queue that stands only makes answers late. */
-    private static final double FIRST_LENIENCE = 1.2;
+    /**
+     * Levels are divided by this at first, so that a burst can queue. It falls while they refuse searches, since a queue that stands only
+     * makes answers late. In a surge it falls at once: queues grow by many times the time that it takes to hear of them.
+     */
+    private static final double FIRST_LENIENCE = 1.6;
 
     private static final double LAST_LENIENCE = 0.6;
 
@@ -27,6 +30,13 @@ final class FullShards {
     private static final double LASTING_LEVEL = 1.4;
 
     private static final double SHORT_MEMORY_NANOS = 0.2e9;
+
+    enum Times {
+        USUAL,
+        SURGE,
+        /** Nothing is refused where it enters. */
+        SETTLING
+    }
 
     /** What a node said last, and what is left of that. */
     private static final class Report {
@@ -93,11 +103,12 @@ final class FullShards {
         return Math.max(slowest, surged ? sumOfRouted / shards.size() : 0) / lenience;
     }
 
-    void review(long elapsedNanos, long now) {
+    void review(Times times, long elapsedNanos, long now) {
         // After an idle spell, the last level held only for a moment.
         double refusedNanos = (1 - Admission.shareAt(worst())) * Math.min((double) elapsedNanos, FALL_NANOS / 8);
         double change = (double) elapsedNanos / RISE_NANOS - refusedNanos / FALL_NANOS;
         lenience = Math.clamp(lenience + (FIRST_LENIENCE - LAST_LENIENCE) * change, LAST_LENIENCE, FIRST_LENIENCE);
+        if (times != Times.USUAL) lenience = times == Times.SURGE ? LAST_LENIENCE : Congestion.LIMIT;
         for (Report report : byNode.values()) {
             Congestion said = report.said;
             long age = Math.max(0, now - report.saidAt);

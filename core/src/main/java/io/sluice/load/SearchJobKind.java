@@ -5,15 +5,15 @@ import java.util.concurrent.TimeUnit;
 /** What a search thread's job is for, which says how long somebody is willing to wait for it. What it costs is measured. */
 public enum SearchJobKind {
     /** A search of a few shards. */
-    ROUTED(100, 64, 100, 8),
+    ROUTED(100, 100, 100, 8),
     /** One node's part of a search of many shards. */
-    WIDE(250, 8, 25, 64),
+    WIDE(250, 12, 25, 64),
     /** A later step of a search. Refusing it would waste the earlier ones. */
     FOLLOW_UP(100, 4_096, 100, 8);
 
     /** The expected wait that is a {@link Congestion} of 1. */
     final long targetNanos;
-    /** So many may wait for each thread in any case. A queue that short is slow because the node is cold or starved. */
+    /** So many for each thread are a level of 1 at most. A queue that short is slow because the node is cold or starved. */
     final int alwaysQueued;
     /** How much of each thread it may use before any flow with no lead runs again. */
     final long leadNanos;

@@ -1,24 +1,23 @@
 package io.sluice.load;
 
+import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
 
-/** Tells whether something happens more often than it did before an overload. Thread-safe. */
+/** Tells how much more often something happens than it did before an overload. Thread-safe. */
 final class UsualRate {
-    private static final long PERIOD_NANOS = 100_000_000;
-    private static final double RECENT_NANOS = 0.3e9;
+    private static final long PERIOD_NANOS = 25_000_000;
     private static final double USUAL_NANOS = 20e9;
 
-    /** The recent rate rests on few events. */
-    private static final double SLACK = 1.25;
-
     private final LongAdder events = new LongAdder();
+    private final double recentNanos;
     private volatile long countedAt;
-    private volatile boolean exceeded;
+    private volatile double times;
     private double recent;
     private double usualEvents;
     private double usualNanos;
 
-    UsualRate(long now) {
+    UsualRate(Duration recently, long now) {
+        recentNanos = (double) recently.toNanos();
         countedAt = now;
     }
 
@@ -33,16 +32,16 @@ final class UsualRate {
         if (elapsed < PERIOD_NANOS) return;
         countedAt = now;
         double count = (double) events.sumThenReset();
-        recent += (1 - Math.exp(-elapsed / RECENT_NANOS)) * (count / elapsed - recent);
+        recent += (1 - Math.exp(-elapsed / recentNanos)) * (count / elapsed - recent);
         if (calm) {
             double kept = Math.exp(-elapsed / USUAL_NANOS);
             usualEvents = usualEvents * kept + count;
             usualNanos = usualNanos * kept + elapsed;
         }
-        exceeded = recent * usualNanos >= SLACK * usualEvents;
+        times = recent * (usualNanos + 1) / (usualEvents + 1);
     }
 
-    boolean isExceeded() {
-        return exceeded;
+    boolean isOver(double timesTheUsual) {
+        return times > timesTheUsual;
     }
 }

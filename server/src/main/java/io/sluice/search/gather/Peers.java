@@ -100,6 +100,8 @@ public final class Peers {
                     .filter(node -> !node.alive())
                     .count();
             inOutage = absent >= 3 && 5 * absent >= layout.nodes().size();
+            admission.setAbsentShare(
+                    (double) absent / Math.max(1, layout.nodes().size()));
         });
     }
 

@@ -192,7 +192,8 @@ public final class LagWatch {
         boolean next = (relieved || share > PRESSED_SHARE) && lastCopies.deserveRelief(cluster.layout());
         if (next == relieved) return;
         relieved = next;
-        if (next) LOG.warn("it leaves its clients to other nodes, since it is busy and its shards lack half their replicas");
+        if (next)
+            LOG.warn("it leaves its clients to other nodes, since it is busy and its shards lack half their replicas");
         else LOG.info("takes clients again, since its shards can spare it");
     }
 

@@ -32,7 +32,9 @@ final class LastCopies {
         for (Layout.Assignment shard : layout.shards().values()) {
             boolean shorthanded = layout.isShorthanded(shard);
             for (String holder : shard.copies()) {
-                if (!layout.isAlive(holder) || layout.isSlow(holder) || shard.loading().contains(holder)) continue;
+                if (!layout.isAlive(holder)
+                        || layout.isSlow(holder)
+                        || shard.loading().contains(holder)) continue;
                 serving.add(holder);
                 if (shorthanded) pressed.add(holder);
             }
