@@ -41,6 +41,10 @@ class SearchMemoryTest {
     private static final String PATTERN = "{'regexp':{'title':'o.*|x%d'}}";
     private static final String PREFIX = "{'prefix':{'title':'o%03d'}}";
     private static final long BYTES_OF_OPEN_PATTERNS = 200 * 16 * 5_700L;
+
+    /** A search's first 32 prefixes keep only their documents. */
+    private static final long BYTES_OF_OPEN_PREFIXES = (200 - 32) * 16 * 5_700L;
+
     private static final String WORDS = "oak desk ".repeat(500);
 
     private IdleThreads idleThreads = IdleThreads.NONE;
@@ -139,7 +143,8 @@ class SearchMemoryTest {
     void soArePrefixesAndWildcards(String filter, @TempDir Path root) throws IOException {
         useOneShard(root);
         loadAmongOthers(2, withTermsForEachFilter(), 9_000);
-        assertThat(claimedByFilters(filter)).isGreaterThan(BYTES_OF_OPEN_PATTERNS);
+        assertThat(claimedByFilters(filter))
+                .isGreaterThan(filter.contains("prefix") ? BYTES_OF_OPEN_PREFIXES : BYTES_OF_OPEN_PATTERNS);
     }
 
     /** Of more than 16 terms, Lucene keeps 16 open if over 512 documents have them. */
@@ -173,7 +178,7 @@ class SearchMemoryTest {
         loadAmongOthers(1, withTermsForEachFilter(), 1);
         assertThat(claimedByFilters(PREFIX) - withoutTerms).isBetween(200 * 16 * 1_300L, 200 * 16 * 2_500L);
         loadAmongOthers(2, withTermsForEachFilter(), 9_000);
-        assertThat(claimedByFilters(PREFIX)).isGreaterThan(BYTES_OF_OPEN_PATTERNS);
+        assertThat(claimedByFilters(PREFIX)).isGreaterThan(BYTES_OF_OPEN_PREFIXES);
     }
 
     /** Each thread would open them all for itself. What a pattern takes is known only after the first chore. */
