@@ -223,7 +223,12 @@ final class BatchFormTest {
         }
 
         @Override
-        public Expression metresTo(String field, double latitude, double longitude) {
+        public Expression among(String field, List<String> texts, boolean firstOnly) {
+throw new UnsupportedOperationException();
+}
+
+@Override
+public Expression metresTo(String field, double latitude, double longitude) {
             throw new UnsupportedOperationException();
         }
     }

@@ -25,7 +25,7 @@ final class ScoringInBatchesTest {
     private static final String MAPPINGS = """
             {"properties": {"title": {"type": "text"}, "sold": {"type": "integer"}, "price": {"type": "scaled_float", "scaling_factor": 100},
               "rating": {"type": "float"}, "sizes": {"type": "long"}, "listed": {"type": "date"}, "new": {"type": "boolean"},
-              "at": {"type": "geo_point"}, "product": {"type": "keyword"}, "seller": {"type": "keyword"}}}""";
+              "at": {"type": "geo_point"}, "product": {"type": "keyword"}, "seller": {"type": "keyword"}, "tags": {"type": "keyword"}}}""";
 
     private Dice dice;
 
@@ -93,7 +93,8 @@ final class ScoringInBatchesTest {
                 dice.oneIn(10) ? dice.some(0, 2, this::place) : place(),
                 "product",
                 dice.oneIn(20) ? null : "p" + dice.between(0, 300),
-                "seller",
+                "tags", dice.some(dice.oneIn(500) ? 0 : 1, 3, () -> "t" + dice.between(0, 5)),
+"seller",
                 "s" + dice.between(0, 5));
     }
 
@@ -112,14 +113,15 @@ final class ScoringInBatchesTest {
     private ObjectNode search() {
         ObjectNode search =
                 object("query", dice.oneIn(5) ? text() : scored(), "size", dice.pick(1, 5, 24), "_source", false);
-        switch (dice.between(0, 5)) {
+        switch (dice.between(0, 6)) {
             case 0 -> search.setAll(clause("rescore", "window_size", 60, "query", object("rescore_query", scored())));
             case 1 -> search.setAll(clause("collapse", "field", dice.pick("product", "seller")));
             case 2 ->
                 search.setAll(object(
                         "sort", clause("_geo_distance", "at", place(), "order", dice.pick("asc", "desc")),
                         "collapse", dice.maybe(object("field", "product"))));
-            default -> {}
+            case 3 -> search.set("sort", clause("_script", "type", "number", "script", script(), "order", dice.pick("asc", "desc")));
+default -> {}
         }
         if (dice.oneIn(4))
             search.setAll(clause(
@@ -208,8 +210,12 @@ final class ScoringInBatchesTest {
                 "doc['at'].empty ? 0 : _score + 1e5 / (1e4 + doc['at'].arcDistance(48, 7))",
                 "doc['listed'].value.millis / 1e12 + _score",
                 "doc['seller'].value == 's1' ? 2 * _score : _score",
-                "_score * doc['rating'].value",
+                "double s = 1; for (int size : [1, 2]) s += size; return s * _score",
+"doc['product'].empty || !params.sellers.contains(doc['seller'].value) ? _score : 'p7' != doc['product'].value ? 2 : 9",
+"def tag = doc['tags'].value; return doc['tags'].contains('t3') ? 5 : doc['new'].value && tag.equals('t1') ? 1 : 0.5",
+"_score + (doc['tags'].contains('t2') ? 3 : doc['tags'].size())",
+"_score * doc['rating'].value",
                 "_score * doc['price'].value - 0.4");
-        return object("source", source, "params", object("n", dice.between(5, 100)));
+        return object("source", source, "params", object("n", dice.between(5, 100), "sellers", List.of("s2", "none", "s4")));
     }
 }

@@ -1,5 +1,7 @@
 package io.sluice.query.script;
 
+import org.apache.lucene.util.BytesRef;
+import java.util.List;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.script.batch.Expression;
@@ -20,6 +22,9 @@ public sealed interface DocInput {
     /** From the first of its places, likewise. */
     record Metres(MappedGeoPoint field, double latitude, double longitude) implements DocInput {}
 
-    /** Whether it matches. The query cannot fail. */
+    /** See {@link io.sluice.script.batch.DocNumbers#among}. */
+record Among(MappedField field, List<BytesRef> texts, boolean firstOnly) implements DocInput {}
+
+/** Whether it matches. The query cannot fail. */
     record Passes(Query filter) implements DocInput {}
 }

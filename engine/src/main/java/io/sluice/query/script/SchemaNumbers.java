@@ -1,5 +1,9 @@
 package io.sluice.query.script;
 
+import org.apache.lucene.util.BytesRef;
+import java.util.List;
+import org.apache.lucene.util.UnicodeUtil;
+
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.MappedField;
@@ -21,7 +25,8 @@ record SchemaNumbers(Schema schema) implements DocNumbers {
                 case FLAG -> Type.FLAG;
                 case DATE -> Type.DATE;
                 case PLACE -> ((MappedGeoPoint) field).isSortable() ? Type.PLACE : Type.OTHER;
-                case UNSIGNED, TEXT -> Type.OTHER;
+                case TEXT -> field.docValues() == MappedField.DocValues.KEYWORD ? Type.KEYWORD : Type.OTHER;
+case UNSIGNED -> Type.OTHER;
             };
         } catch (SluiceException noDocValues) {
             // The script fails only if it gets that far.
@@ -47,4 +52,11 @@ record SchemaNumbers(Schema schema) implements DocNumbers {
     public Expression metresTo(String field, double latitude, double longitude) {
         return new DocInput.Metres((MappedGeoPoint) mapped(field), latitude, longitude).expression();
     }
+
+@Override
+public Expression among(String field, List<String> texts, boolean firstOnly) {
+// No keyword has half a surrogate pair, which would be encoded as another character.
+List<BytesRef> whole = texts.stream().filter(UnicodeUtil::validUTF16String).map(BytesRef::new).toList();
+return new DocInput.Among(mapped(field), whole, firstOnly).expression();
+}
 }

@@ -36,7 +36,8 @@ final class BatchInputs {
                 case DocInput.Count count -> add(count.field(), input);
                 case DocInput.First first -> add(first.field(), input);
                 case DocInput.Metres metres -> add(metres.field(), input);
-                case DocInput.Passes(Query filter) -> filters.put(input, shard.of(filter));
+                case DocInput.Among among -> add(among.field(), input);
+case DocInput.Passes(Query filter) -> filters.put(input, shard.of(filter));
             }
         }
     }
@@ -48,7 +49,8 @@ final class BatchInputs {
     /** @param expected about how many documents it will be asked about */
     Reader open(LeafReaderContext segment, int expected) throws IOException {
         List<Reader> readers = new ArrayList<>(byField.size() + filters.size());
-        byField.forEach((field, inputs) -> readers.add(ofField(field, inputs, segment)));
+        for (Map.Entry<MappedField, List<BatchProgram.Register>> field : byField.entrySet())
+readers.add(ofField(field.getKey(), field.getValue(), segment));
         for (Map.Entry<BatchProgram.Register, Condition> filter : filters.entrySet()) {
             Matcher matcher = filter.getValue().open(segment, expected);
             readers.add(
@@ -59,8 +61,9 @@ final class BatchInputs {
         };
     }
 
-    private Reader ofField(MappedField field, List<BatchProgram.Register> inputs, LeafReaderContext segment) {
-        String name = field instanceof MappedGeoPoint places ? places.sortField() : field.name();
+    private Reader ofField(MappedField field, List<BatchProgram.Register> inputs, LeafReaderContext segment) throws IOException {
+if (field.docValues() == MappedField.DocValues.KEYWORD) return new ListedKeywords(segment.reader(), field.name(), inputs);
+String name = field instanceof MappedGeoPoint places ? places.sortField() : field.name();
         ListedNumbers values = new ListedNumbers(segment.reader(), name, shard.columns());
         return (docs, size) -> {
             values.loadFirsts(docs, size);

@@ -1,5 +1,6 @@
 package io.sluice.search.count;
 
+import java.util.concurrent.Phaser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.search.column.Thresholds;
@@ -17,6 +18,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ParallelTasksTest {
+@Test
+void longChoresRunAtOnceOrNotAtAll() throws IOException {
+Phaser together = new Phaser(3);
+AtomicInteger done = new AtomicInteger();
+List<ParallelTasks.Chore> chores = Collections.nCopies(3, _ -> {
+together.arriveAndAwaitAdvance();
+done.incrementAndGet();
+});
+assertThat(ParallelTasks.runIfHelped(chores, IdleThreads.NONE)).isFalse();
+assertThat(together.getArrivedParties()).isZero();
+
+assertThat(ParallelTasks.runIfHelped(chores, step -> Thread.ofPlatform().daemon().start(step::getAsBoolean) != null)).isTrue();
+assertThat(done).hasValue(3);
+}
+
     /** When it does not inline the method that lends a task group out, JDK 25 believes that no other thread can see the task group. */
     @Test
     void eachChoreIsDoneOnceHoweverItIsCompiled(@TempDir Path folder) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package io.sluice.script.batch;
 
+import java.util.List;
 /** A script's {@code doc}, as the inputs of a batch. */
 public interface DocNumbers {
     enum Type {
@@ -11,6 +12,7 @@ public interface DocNumbers {
         DATE,
 
         PLACE,
+KEYWORD,
         UNMAPPED,
         OTHER
     }
@@ -25,4 +27,7 @@ public interface DocNumbers {
 
     /** From its first place, likewise. */
     Expression metresTo(String field, double latitude, double longitude);
+
+/** Whether a document has one of these keywords. If only its first counts, that is unknown if it has none. */
+Expression among(String field, List<String> texts, boolean firstOnly);
 }

@@ -18,7 +18,10 @@ final class BatchValues {
     /** Branches of different types double the work that follows them. */
     private static final int MAX_STEPS = 2_000;
 
-    private static final Expression INT_LIMIT = Expression.constant(0x1p31);
+    /** Each is looked up in every segment. */
+private static final int MAX_KEYWORDS = 64;
+
+private static final Expression INT_LIMIT = Expression.constant(0x1p31);
 
     /** Below it, a quotient of doubles never rounds up to the next whole number. */
     private static final Expression LONG_LIMIT = Expression.constant(0x1p52);
@@ -50,7 +53,10 @@ final class BatchValues {
 
     private record Field(String name, DocNumbers.Type type) implements Value {}
 
-    private record Moment(Expression millis, boolean isInstant) implements Value {}
+    /** The first value of a field. */
+private record Keyword(String field) implements Value {}
+
+private record Moment(Expression millis, boolean isInstant) implements Value {}
 
     private final DocNumbers doc;
     private int steps;
@@ -111,6 +117,7 @@ final class BatchValues {
         return switch (value) {
             case Primitive primitive -> primitive.lanes;
             case Moment moment -> moment.millis;
+case Keyword keyword -> doc.among(keyword.field, List.of(), true);
             case Field field -> field.type == DocNumbers.Type.UNMAPPED ? Expression.UNKNOWN : Expression.ZERO;
             case Either either -> either.condition.select(success(either.then), success(either.otherwise));
             case Known _, Document _ -> Expression.ZERO;
@@ -154,7 +161,20 @@ final class BatchValues {
         return new Primitive(condition, boolean.class, false);
     }
 
-    private Value arithmetic(String symbol, Value first, Value second) {
+    private Expression among(String field, List<?> wanted, boolean firstOnly) {
+if (wanted.size() > MAX_KEYWORDS || !wanted.stream().allMatch(String.class::isInstance)) throw new Unsupported();
+return doc.among(field, wanted.stream().map(String.class::cast).toList(), firstOnly);
+}
+
+private Expression areEqual(Value first, Value second) {
+if (first instanceof Known && second instanceof Keyword) return areEqual(second, first);
+if (first instanceof Keyword(String field) && second instanceof Known(String text)) return among(field, List.of(text), true);
+throw new Unsupported();
+}
+
+private Value arithmetic(String symbol, Value first, Value second) {
+if (!(first instanceof Primitive) && symbol.equals("==")) return flag(areEqual(first, second));
+if (!(first instanceof Primitive) && symbol.equals("!=")) return flag(areEqual(first, second).not());
         if (!(first instanceof Primitive left && second instanceof Primitive right)) throw new Unsupported();
         boolean flags = left.type == boolean.class && (symbol.equals("==") || symbol.equals("!="));
         Class<?> type = flags ? boolean.class : Types.promoted(left.type, right.type);
@@ -207,7 +227,12 @@ final class BatchValues {
             case Document _
             when method.equals("containsKey") && arguments.getFirst() instanceof Known(String name) ->
                 constant(doc.typeOf(name) != DocNumbers.Type.UNMAPPED, false);
-            case Field field when arguments.isEmpty() -> ofField(field, method);
+            case Field field when method.equals("contains") && field.type == DocNumbers.Type.KEYWORD && arguments.getFirst() instanceof Known(String text) ->
+new Primitive(among(field.name, List.of(text), false), boolean.class, true);
+case Known(List<?> list) when method.equals("contains") && arguments.getFirst() instanceof Keyword(String field) ->
+new Primitive(among(field, list, true), boolean.class, true);
+case Keyword _ when method.equals("equals") -> new Primitive(areEqual(one, arguments.getFirst()), boolean.class, true);
+case Field field when arguments.isEmpty() -> ofField(field, method);
             case Field field
             when method.equals("arcDistance") && field.type == DocNumbers.Type.PLACE ->
                 new Primitive(
@@ -240,7 +265,8 @@ final class BatchValues {
                     case DECIMAL -> new Primitive(doc.first(field.name), double.class, true);
                     case FLAG -> new Primitive(doc.first(field.name).differsFrom(Expression.ZERO), boolean.class, true);
                     case DATE -> new Moment(rounded(doc.first(field.name), long.class, true).lanes, false);
-                    case UNMAPPED -> new Primitive(Expression.UNKNOWN, double.class, true);
+                    case KEYWORD -> new Keyword(field.name);
+case UNMAPPED -> new Primitive(Expression.UNKNOWN, double.class, true);
                     case PLACE, OTHER -> throw new Unsupported();
                 };
             default -> throw new Unsupported();
