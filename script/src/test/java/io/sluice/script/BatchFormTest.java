@@ -224,11 +224,11 @@ final class BatchFormTest {
 
         @Override
         public Expression among(String field, List<String> texts, boolean firstOnly) {
-throw new UnsupportedOperationException();
-}
+            throw new UnsupportedOperationException();
+        }
 
-@Override
-public Expression metresTo(String field, double latitude, double longitude) {
+        @Override
+        public Expression metresTo(String field, double latitude, double longitude) {
             throw new UnsupportedOperationException();
         }
     }

@@ -93,8 +93,9 @@ final class ScoringInBatchesTest {
                 dice.oneIn(10) ? dice.some(0, 2, this::place) : place(),
                 "product",
                 dice.oneIn(20) ? null : "p" + dice.between(0, 300),
-                "tags", dice.some(dice.oneIn(500) ? 0 : 1, 3, () -> "t" + dice.between(0, 5)),
-"seller",
+                "tags",
+                dice.some(dice.oneIn(500) ? 0 : 1, 3, () -> "t" + dice.between(0, 5)),
+                "seller",
                 "s" + dice.between(0, 5));
     }
 
@@ -120,8 +121,11 @@ final class ScoringInBatchesTest {
                 search.setAll(object(
                         "sort", clause("_geo_distance", "at", place(), "order", dice.pick("asc", "desc")),
                         "collapse", dice.maybe(object("field", "product"))));
-            case 3 -> search.set("sort", clause("_script", "type", "number", "script", script(), "order", dice.pick("asc", "desc")));
-default -> {}
+            case 3 ->
+                search.set(
+                        "sort",
+                        clause("_script", "type", "number", "script", script(), "order", dice.pick("asc", "desc")));
+            default -> {}
         }
         if (dice.oneIn(4))
             search.setAll(clause(
@@ -211,11 +215,12 @@ default -> {}
                 "doc['listed'].value.millis / 1e12 + _score",
                 "doc['seller'].value == 's1' ? 2 * _score : _score",
                 "double s = 1; for (int size : [1, 2]) s += size; return s * _score",
-"doc['product'].empty || !params.sellers.contains(doc['seller'].value) ? _score : 'p7' != doc['product'].value ? 2 : 9",
-"def tag = doc['tags'].value; return doc['tags'].contains('t3') ? 5 : doc['new'].value && tag.equals('t1') ? 1 : 0.5",
-"_score + (doc['tags'].contains('t2') ? 3 : doc['tags'].size())",
-"_score * doc['rating'].value",
+                "doc['product'].empty || !params.sellers.contains(doc['seller'].value) ? _score : 'p7' != doc['product'].value ? 2 : 9",
+                "def tag = doc['tags'].value; return doc['tags'].contains('t3') ? 5 : doc['new'].value && tag.equals('t1') ? 1 : 0.5",
+                "_score + (doc['tags'].contains('t2') ? 3 : doc['tags'].size())",
+                "_score * doc['rating'].value",
                 "_score * doc['price'].value - 0.4");
-        return object("source", source, "params", object("n", dice.between(5, 100), "sellers", List.of("s2", "none", "s4")));
+        return object(
+                "source", source, "params", object("n", dice.between(5, 100), "sellers", List.of("s2", "none", "s4")));
     }
 }

@@ -1,11 +1,11 @@
 package io.sluice.query.script;
 
-import org.apache.lucene.util.BytesRef;
-import java.util.List;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.script.batch.Expression;
+import java.util.List;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.util.BytesRef;
 
 /** What a {@link io.sluice.script.batch.BatchProgram} may ask about each document. */
 public sealed interface DocInput {
@@ -23,8 +23,8 @@ public sealed interface DocInput {
     record Metres(MappedGeoPoint field, double latitude, double longitude) implements DocInput {}
 
     /** See {@link io.sluice.script.batch.DocNumbers#among}. */
-record Among(MappedField field, List<BytesRef> texts, boolean firstOnly) implements DocInput {}
+    record Among(MappedField field, List<BytesRef> texts, boolean firstOnly) implements DocInput {}
 
-/** Whether it matches. The query cannot fail. */
+    /** Whether it matches. The query cannot fail. */
     record Passes(Query filter) implements DocInput {}
 }

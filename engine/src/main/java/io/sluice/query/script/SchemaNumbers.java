@@ -1,16 +1,15 @@
 package io.sluice.query.script;
 
-import org.apache.lucene.util.BytesRef;
-import java.util.List;
-import org.apache.lucene.util.UnicodeUtil;
-
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.script.batch.DocNumbers;
 import io.sluice.script.batch.Expression;
+import java.util.List;
 import java.util.Objects;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.UnicodeUtil;
 
 /** A script's {@code doc} in a batch, as {@link DocField} has it for one document. */
 record SchemaNumbers(Schema schema) implements DocNumbers {
@@ -26,7 +25,7 @@ record SchemaNumbers(Schema schema) implements DocNumbers {
                 case DATE -> Type.DATE;
                 case PLACE -> ((MappedGeoPoint) field).isSortable() ? Type.PLACE : Type.OTHER;
                 case TEXT -> field.docValues() == MappedField.DocValues.KEYWORD ? Type.KEYWORD : Type.OTHER;
-case UNSIGNED -> Type.OTHER;
+                case UNSIGNED -> Type.OTHER;
             };
         } catch (SluiceException noDocValues) {
             // The script fails only if it gets that far.
@@ -53,10 +52,13 @@ case UNSIGNED -> Type.OTHER;
         return new DocInput.Metres((MappedGeoPoint) mapped(field), latitude, longitude).expression();
     }
 
-@Override
-public Expression among(String field, List<String> texts, boolean firstOnly) {
-// No keyword has half a surrogate pair, which would be encoded as another character.
-List<BytesRef> whole = texts.stream().filter(UnicodeUtil::validUTF16String).map(BytesRef::new).toList();
-return new DocInput.Among(mapped(field), whole, firstOnly).expression();
-}
+    @Override
+    public Expression among(String field, List<String> texts, boolean firstOnly) {
+        // No keyword has half a surrogate pair, which would be encoded as another character.
+        List<BytesRef> whole = texts.stream()
+                .filter(UnicodeUtil::validUTF16String)
+                .map(BytesRef::new)
+                .toList();
+        return new DocInput.Among(mapped(field), whole, firstOnly).expression();
+    }
 }

@@ -37,7 +37,7 @@ final class BatchInputs {
                 case DocInput.First first -> add(first.field(), input);
                 case DocInput.Metres metres -> add(metres.field(), input);
                 case DocInput.Among among -> add(among.field(), input);
-case DocInput.Passes(Query filter) -> filters.put(input, shard.of(filter));
+                case DocInput.Passes(Query filter) -> filters.put(input, shard.of(filter));
             }
         }
     }
@@ -50,7 +50,7 @@ case DocInput.Passes(Query filter) -> filters.put(input, shard.of(filter));
     Reader open(LeafReaderContext segment, int expected) throws IOException {
         List<Reader> readers = new ArrayList<>(byField.size() + filters.size());
         for (Map.Entry<MappedField, List<BatchProgram.Register>> field : byField.entrySet())
-readers.add(ofField(field.getKey(), field.getValue(), segment));
+            readers.add(ofField(field.getKey(), field.getValue(), segment));
         for (Map.Entry<BatchProgram.Register, Condition> filter : filters.entrySet()) {
             Matcher matcher = filter.getValue().open(segment, expected);
             readers.add(
@@ -61,9 +61,11 @@ readers.add(ofField(field.getKey(), field.getValue(), segment));
         };
     }
 
-    private Reader ofField(MappedField field, List<BatchProgram.Register> inputs, LeafReaderContext segment) throws IOException {
-if (field.docValues() == MappedField.DocValues.KEYWORD) return new ListedKeywords(segment.reader(), field.name(), inputs);
-String name = field instanceof MappedGeoPoint places ? places.sortField() : field.name();
+    private Reader ofField(MappedField field, List<BatchProgram.Register> inputs, LeafReaderContext segment)
+            throws IOException {
+        if (field.docValues() == MappedField.DocValues.KEYWORD)
+            return new ListedKeywords(segment.reader(), field.name(), inputs);
+        String name = field instanceof MappedGeoPoint places ? places.sortField() : field.name();
         ListedNumbers values = new ListedNumbers(segment.reader(), name, shard.columns());
         return (docs, size) -> {
             values.loadFirsts(docs, size);

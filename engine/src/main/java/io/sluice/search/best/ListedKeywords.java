@@ -1,17 +1,18 @@
 package io.sluice.search.best;
 
-import java.util.ArrayList;
-import org.apache.lucene.util.ArrayUtil;
-import java.util.Arrays;
-import io.sluice.script.batch.BatchProgram;
-import org.apache.lucene.util.BytesRef;
 import io.sluice.query.script.DocInput;
-import org.apache.lucene.index.DocValues;
+import io.sluice.script.batch.BatchProgram;
 import java.io.IOException;
-import org.apache.lucene.index.LeafReader;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
 /** Fills the inputs of a batch that are about one field of keywords in one segment. It compares their ordinals, and decodes no text. */
 final class ListedKeywords implements BatchInputs.Reader {
     /** The ordinals are ascending, and null for a count. */
@@ -25,7 +26,10 @@ final class ListedKeywords implements BatchInputs.Reader {
     ListedKeywords(LeafReader segment, String field, List<BatchProgram.Register> inputs) throws IOException {
         this.values = DocValues.getSortedSet(segment, field);
         for (BatchProgram.Register input : inputs) {
-            wanted.add(input.name() instanceof DocInput.Among among ? new Wanted(input, ordinalsOf(among.texts()), among.firstOnly()) : new Wanted(input, null, false));
+            wanted.add(
+                    input.name() instanceof DocInput.Among among
+                            ? new Wanted(input, ordinalsOf(among.texts()), among.firstOnly())
+                            : new Wanted(input, null, false));
         }
     }
 

@@ -1,14 +1,15 @@
 package io.sluice.search.best;
 
+import io.sluice.query.script.SearchScript;
 import io.sluice.script.batch.BatchProgram;
-import io.sluice.search.match.Conditions;
 import io.sluice.script.batch.Expression;
+import io.sluice.search.match.Conditions;
+import io.sluice.search.plan.Technique;
 import java.io.IOException;
+import java.util.Objects;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.sluice.query.script.SearchScript;
-import io.sluice.search.plan.Technique;
+
 /** A script's numbers for batches of documents that are not nested. One thread uses it. */
 public final class ListedScript {
     private final BatchProgram program;

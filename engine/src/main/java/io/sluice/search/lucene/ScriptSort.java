@@ -1,11 +1,11 @@
 package io.sluice.search.lucene;
 
-import io.sluice.search.best.ListedScript;
 import io.sluice.mapping.Schema;
 import io.sluice.query.limit.RequestWork;
 import io.sluice.query.script.SearchScript;
 import io.sluice.query.script.SegmentScript;
 import io.sluice.script.Purpose;
+import io.sluice.search.best.ListedScript;
 import io.sluice.search.request.ScriptOrder;
 import io.sluice.search.request.SortKey;
 import java.io.IOException;
@@ -60,8 +60,8 @@ final class ScriptSort extends FirstKey.Source {
         Numbers numbers = new Numbers(0);
         long flip = descending ? -1 : 0;
         return new FirstKey() {
-private @Nullable ListedScript batches;
-private boolean opened;
+            private @Nullable ListedScript batches;
+            private boolean opened;
 
             @Override
             public long of(Object value) {
@@ -75,24 +75,24 @@ private boolean opened;
 
             @Override
             public void open(LeafReaderContext segment) throws IOException {
-if (!opened) batches = ListedScript.of(script, first.conditions());
-opened = true;
-if (batches != null) batches.open(segment);
+                if (!opened) batches = ListedScript.of(script, first.conditions());
+                opened = true;
+                if (batches != null) batches.open(segment);
                 numbers.doSetNextReader(segment);
             }
 
             @Override
             public void read(int[] docs, float @Nullable [] scores, int size, long[] keys) throws IOException {
-SegmentScript values = numbers.segment();
-double[] known = batches == null ? null : batches.numbers(docs, scores, size);
-for (int i = 0; i < size; i++) {
-double number = known == null ? Double.NaN : known[i];
-if (Double.isNaN(number)) {
-if (scores != null) values.setScore(scores[i]);
-number = values.number(docs[i]);
-}
-keys[i] = NumericUtils.doubleToSortableLong(number) ^ flip;
-}
+                SegmentScript values = numbers.segment();
+                double[] known = batches == null ? null : batches.numbers(docs, scores, size);
+                for (int i = 0; i < size; i++) {
+                    double number = known == null ? Double.NaN : known[i];
+                    if (Double.isNaN(number)) {
+                        if (scores != null) values.setScore(scores[i]);
+                        number = values.number(docs[i]);
+                    }
+                    keys[i] = NumericUtils.doubleToSortableLong(number) ^ flip;
+                }
             }
         };
     }

@@ -1,6 +1,5 @@
 package io.sluice.search.count;
 
-import java.util.concurrent.Phaser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.search.column.Thresholds;
@@ -11,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,20 +18,26 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ParallelTasksTest {
-@Test
-void longChoresRunAtOnceOrNotAtAll() throws IOException {
-Phaser together = new Phaser(3);
-AtomicInteger done = new AtomicInteger();
-List<ParallelTasks.Chore> chores = Collections.nCopies(3, _ -> {
-together.arriveAndAwaitAdvance();
-done.incrementAndGet();
-});
-assertThat(ParallelTasks.runIfHelped(chores, IdleThreads.NONE)).isFalse();
-assertThat(together.getArrivedParties()).isZero();
+    @Test
+    void longChoresRunAtOnceOrNotAtAll() throws IOException {
+        Phaser together = new Phaser(3);
+        AtomicInteger done = new AtomicInteger();
+        List<ParallelTasks.Chore> chores = Collections.nCopies(3, _ -> {
+            together.arriveAndAwaitAdvance();
+            done.incrementAndGet();
+        });
+        assertThat(ParallelTasks.runIfHelped(chores, IdleThreads.NONE)).isFalse();
+        assertThat(together.getArrivedParties()).isZero();
 
-assertThat(ParallelTasks.runIfHelped(chores, step -> Thread.ofPlatform().daemon().start(step::getAsBoolean) != null)).isTrue();
-assertThat(done).hasValue(3);
-}
+        IdleThreads plenty = step -> {
+            Thread.ofPlatform().daemon().start(() -> {
+                while (step.getAsBoolean()) Thread.onSpinWait();
+            });
+            return true;
+        };
+        assertThat(ParallelTasks.runIfHelped(chores, plenty)).isTrue();
+        assertThat(done).hasValue(3);
+    }
 
     /** When it does not inline the method that lends a task group out, JDK 25 believes that no other thread can see the task group. */
     @Test

@@ -1,6 +1,7 @@
 package io.sluice.script.batch;
 
 import java.util.List;
+
 /** A script's {@code doc}, as the inputs of a batch. */
 public interface DocNumbers {
     enum Type {
@@ -12,7 +13,7 @@ public interface DocNumbers {
         DATE,
 
         PLACE,
-KEYWORD,
+        KEYWORD,
         UNMAPPED,
         OTHER
     }
@@ -28,6 +29,6 @@ KEYWORD,
     /** From its first place, likewise. */
     Expression metresTo(String field, double latitude, double longitude);
 
-/** Whether a document has one of these keywords. If only its first counts, that is unknown if it has none. */
-Expression among(String field, List<String> texts, boolean firstOnly);
+    /** Whether a document has one of these keywords. If only its first counts, that is unknown if it has none. */
+    Expression among(String field, List<String> texts, boolean firstOnly);
 }

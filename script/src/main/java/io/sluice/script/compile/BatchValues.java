@@ -19,9 +19,9 @@ final class BatchValues {
     private static final int MAX_STEPS = 2_000;
 
     /** Each is looked up in every segment. */
-private static final int MAX_KEYWORDS = 64;
+    private static final int MAX_KEYWORDS = 64;
 
-private static final Expression INT_LIMIT = Expression.constant(0x1p31);
+    private static final Expression INT_LIMIT = Expression.constant(0x1p31);
 
     /** Below it, a quotient of doubles never rounds up to the next whole number. */
     private static final Expression LONG_LIMIT = Expression.constant(0x1p52);
@@ -54,9 +54,9 @@ private static final Expression INT_LIMIT = Expression.constant(0x1p31);
     private record Field(String name, DocNumbers.Type type) implements Value {}
 
     /** The first value of a field. */
-private record Keyword(String field) implements Value {}
+    private record Keyword(String field) implements Value {}
 
-private record Moment(Expression millis, boolean isInstant) implements Value {}
+    private record Moment(Expression millis, boolean isInstant) implements Value {}
 
     private final DocNumbers doc;
     private int steps;
@@ -117,7 +117,7 @@ private record Moment(Expression millis, boolean isInstant) implements Value {}
         return switch (value) {
             case Primitive primitive -> primitive.lanes;
             case Moment moment -> moment.millis;
-case Keyword keyword -> doc.among(keyword.field, List.of(), true);
+            case Keyword keyword -> doc.among(keyword.field, List.of(), true);
             case Field field -> field.type == DocNumbers.Type.UNMAPPED ? Expression.UNKNOWN : Expression.ZERO;
             case Either either -> either.condition.select(success(either.then), success(either.otherwise));
             case Known _, Document _ -> Expression.ZERO;
@@ -162,19 +162,23 @@ case Keyword keyword -> doc.among(keyword.field, List.of(), true);
     }
 
     private Expression among(String field, List<?> wanted, boolean firstOnly) {
-if (wanted.size() > MAX_KEYWORDS || !wanted.stream().allMatch(String.class::isInstance)) throw new Unsupported();
-return doc.among(field, wanted.stream().map(String.class::cast).toList(), firstOnly);
-}
+        if (wanted.size() > MAX_KEYWORDS || !wanted.stream().allMatch(String.class::isInstance))
+            throw new Unsupported();
+        return doc.among(field, wanted.stream().map(String.class::cast).toList(), firstOnly);
+    }
 
-private Expression areEqual(Value first, Value second) {
-if (first instanceof Known && second instanceof Keyword) return areEqual(second, first);
-if (first instanceof Keyword(String field) && second instanceof Known(String text)) return among(field, List.of(text), true);
-throw new Unsupported();
-}
+    private Expression areEqual(Value a, Value b) {
+        if (a instanceof Keyword(String field) && b instanceof Known(String text))
+            return among(field, List.of(text), true);
+        if (b instanceof Keyword(String field) && a instanceof Known(String text))
+            return among(field, List.of(text), true);
+        throw new Unsupported();
+    }
 
-private Value arithmetic(String symbol, Value first, Value second) {
-if (!(first instanceof Primitive) && symbol.equals("==")) return flag(areEqual(first, second));
-if (!(first instanceof Primitive) && symbol.equals("!=")) return flag(areEqual(first, second).not());
+    private Value arithmetic(String symbol, Value first, Value second) {
+        if (!(first instanceof Primitive) && symbol.equals("==")) return flag(areEqual(first, second));
+        if (!(first instanceof Primitive) && symbol.equals("!="))
+            return flag(areEqual(first, second).not());
         if (!(first instanceof Primitive left && second instanceof Primitive right)) throw new Unsupported();
         boolean flags = left.type == boolean.class && (symbol.equals("==") || symbol.equals("!="));
         Class<?> type = flags ? boolean.class : Types.promoted(left.type, right.type);
@@ -227,12 +231,17 @@ if (!(first instanceof Primitive) && symbol.equals("!=")) return flag(areEqual(f
             case Document _
             when method.equals("containsKey") && arguments.getFirst() instanceof Known(String name) ->
                 constant(doc.typeOf(name) != DocNumbers.Type.UNMAPPED, false);
-            case Field field when method.equals("contains") && field.type == DocNumbers.Type.KEYWORD && arguments.getFirst() instanceof Known(String text) ->
-new Primitive(among(field.name, List.of(text), false), boolean.class, true);
-case Known(List<?> list) when method.equals("contains") && arguments.getFirst() instanceof Keyword(String field) ->
-new Primitive(among(field, list, true), boolean.class, true);
-case Keyword _ when method.equals("equals") -> new Primitive(areEqual(one, arguments.getFirst()), boolean.class, true);
-case Field field when arguments.isEmpty() -> ofField(field, method);
+            case Field field
+            when method.equals("contains")
+                    && field.type == DocNumbers.Type.KEYWORD
+                    && arguments.getFirst() instanceof Known(String text) ->
+                new Primitive(among(field.name, List.of(text), false), boolean.class, true);
+            case Known(List<?> list)
+            when method.equals("contains") && arguments.getFirst() instanceof Keyword(String field) ->
+                new Primitive(among(field, list, true), boolean.class, true);
+            case Keyword _
+            when method.equals("equals") -> new Primitive(areEqual(one, arguments.getFirst()), boolean.class, true);
+            case Field field when arguments.isEmpty() -> ofField(field, method);
             case Field field
             when method.equals("arcDistance") && field.type == DocNumbers.Type.PLACE ->
                 new Primitive(
@@ -266,7 +275,7 @@ case Field field when arguments.isEmpty() -> ofField(field, method);
                     case FLAG -> new Primitive(doc.first(field.name).differsFrom(Expression.ZERO), boolean.class, true);
                     case DATE -> new Moment(rounded(doc.first(field.name), long.class, true).lanes, false);
                     case KEYWORD -> new Keyword(field.name);
-case UNMAPPED -> new Primitive(Expression.UNKNOWN, double.class, true);
+                    case UNMAPPED -> new Primitive(Expression.UNKNOWN, double.class, true);
                     case PLACE, OTHER -> throw new Unsupported();
                 };
             default -> throw new Unsupported();
