@@ -27,7 +27,7 @@ final class FeedSpread {
     /** Until then a new primary's reports are of its start. */
     private static final long SETTLING_MILLIS = 14_000;
 
-    /** So that a group does not go back and forth. */
+    /** After searches have ended a spread, so that a group does not go back and forth. */
     private static final long REST_MILLIS = 60_000;
 
     /** With less than this for each processor, something else has filled the node. */
@@ -78,7 +78,7 @@ final class FeedSpread {
             for (ShardState shard : group.shards) {
                 if (shard.feedsOn != null && !(isSpread && mayLead(shard.feedsOn, shard))) lend(shard, null);
             }
-            if (feed != null && nowMillis < feed.actsAtMillis) continue;
+            if (feed != null && (nowMillis < feed.actsAtMillis || hasNewPrimaries(group, nowMillis))) continue;
             List<ShardState> fed =
                     group.shards.stream().filter(shard -> bytesOf(shard) > 0).toList();
             boolean full = group.members.stream().anyMatch(node -> isFull(node, fed));
@@ -87,7 +87,7 @@ final class FeedSpread {
             } else if (isSpread && shouldGather(group, feed, fed)) {
                 LOG.info("group {} gives its primaries back to its writer", group.id);
                 group.shards.forEach(shard -> lend(shard, null));
-                feeds.put(group, new Feed(nowMillis + REST_MILLIS));
+                feeds.put(group, new Feed(nowMillis + (feed.wasSlight ? SETTLING_MILLIS : REST_MILLIS)));
             } else if (!full && !isSpread) {
                 feeds.remove(group);
             } else if (full
@@ -111,6 +111,12 @@ final class FeedSpread {
             feeds.computeIfAbsent(shard.home, _ -> new Feed(nowMillis + SETTLING_MILLIS)).aloneBytesPerSecond =
                     shard.spreadFromBytesPerSecond;
         }
+    }
+
+    /** A hand-over may come long after it was decided. */
+    private static boolean hasNewPrimaries(Group group, long nowMillis) {
+        return group.shards.stream()
+                .anyMatch(shard -> shard.feedsOn != null && nowMillis - shard.orderedAtMillis < SETTLING_MILLIS);
     }
 
     /** The shares count a writer only once it has primaries. */

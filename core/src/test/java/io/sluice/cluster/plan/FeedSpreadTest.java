@@ -75,6 +75,19 @@ class FeedSpreadTest {
         assertThat(cluster.writers()).hasSize(6);
     }
 
+    /** Under a feed no moment is good for a hand-over, and a new primary's first report may come ten seconds after it. */
+    @Test
+    void lateHandOversAreNotTakenForTheEndOfTheFeed() {
+        cluster.running.keySet().forEach(node -> cluster.change(node, it -> it.backlog = true));
+        feed(5, 0.05);
+        for (int second = 0; second < 60 && cluster.writers().size() == 1; second++) cluster.run(ofSeconds(1));
+        feed(0, 0.05);
+        cluster.invariant = () -> assertThat(cluster.writers()).hasSize(4);
+        cluster.run(ofSeconds(9));
+        feed(5, 0.05);
+        cluster.run(ofMinutes(1));
+    }
+
     @Test
     void aNewControllerGoesOnWithIt() {
         feed(5, 0.05);
