@@ -101,6 +101,19 @@ class KeptAnswersTest {
     }
 
     @Test
+    void theOrderOfClausesAndOfSpellingsMeansNothing() throws IOException {
+        for (char last = 'a'; last <= 'z'; last++) add(1, "{'title':'plai" + last + "'}");
+        String search = "{'query':{'bool':{'must':[%s,%s]}},'sort':['price']}";
+        String fuzzy = "{'match':{'title':{'query':'plain','fuzziness':1}}}";
+        String term = "{'term':{'tags':'all'}}";
+        assertThat(techniques(search.formatted(fuzzy, term))).doesNotContain("cache.pages");
+        for (int checkpoint = 0; checkpoint < 3; checkpoint++) {
+            add(1, "{'title':'plain'}");
+            assertThat(techniques(search.formatted(term, fuzzy))).contains("cache.pages");
+        }
+    }
+
+    @Test
     void aShortListServesAnyOrderAndFacets() throws IOException {
         String query =
                 "'query':{'bool':{'filter':[{'term':{'tags':'all'}},{'term':{'brand':'b0'}},{'range':{'price':{'lt':100}}}]}}";

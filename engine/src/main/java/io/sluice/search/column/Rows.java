@@ -133,20 +133,21 @@ abstract sealed class Rows {
             return join(low, high, batch.size(), shift, read.spare());
         }
 
-/** The less a loop does for each read, the more of them are under way at once. The second loop finds the rows in the cache. */
-private static void gather(Block words, int[] docs, int size, long[] low, long[] high) {
-if (size == 0) return;
-int last = 0;
-for (int i = 0; i < size; i++) last = Math.max(last, docs[i] & Integer.MAX_VALUE);
-long first = words.address(0, ROW_BYTES * (last + 1L));
-gather(first, docs, size, low);
-gather(first + Long.BYTES, docs, size, high);
-Reference.reachabilityFence(words);
-}
+        /** The less a loop does for each read, the more of them are under way at once. The second loop finds the rows in the cache. */
+        private static void gather(Block words, int[] docs, int size, long[] low, long[] high) {
+            if (size == 0) return;
+            int last = 0;
+            for (int i = 0; i < size; i++) last = Math.max(last, docs[i] & Integer.MAX_VALUE);
+            long first = words.address(0, ROW_BYTES * (last + 1L));
+            gather(first, docs, size, low);
+            gather(first + Long.BYTES, docs, size, high);
+            Reference.reachabilityFence(words);
+        }
 
-private static void gather(long first, int[] docs, int size, long[] found) {
-for (int i = 0; i < size; i++) found[i] = Block.MEMORY.get(Block.LONG, first + (long) ROW_BYTES * (docs[i] & Integer.MAX_VALUE));
-}
+        private static void gather(long first, int[] docs, int size, long[] found) {
+            for (int i = 0; i < size; i++)
+                found[i] = Block.MEMORY.get(Block.LONG, first + (long) ROW_BYTES * (docs[i] & Integer.MAX_VALUE));
+        }
 
         private static long[] join(long[] low, long[] high, int size, int shift, long[] joined) {
             int rest = Long.SIZE - shift;

@@ -39,7 +39,8 @@ final class ShardCount {
 
     /** Adds what decides its buckets, beside the aggregations' text and the matches. */
     void sign(Signature.Builder name) {
-        name.text(scope.indexName()).conditions(filters, segments());
+        name.text(scope.indexName()).number(filters.size());
+        for (Condition filter : filters) name.condition(filter, segments());
         if (readClock) name.fleeting();
     }
 

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.internal.hppc.BitMixer;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
@@ -131,10 +132,30 @@ public final class Signature {
             };
         }
 
-        public Builder conditions(List<Condition> members, List<LeafReaderContext> segments) {
-            number(members.size());
-            for (Condition member : members) condition(member, segments);
+        /** Their order means nothing, and Lucene gives a fuzzy word's spellings in another at each checkpoint. So it goes by their hashes. */
+        private Builder conditions(List<Condition> members, List<LeafReaderContext> segments) {
+            long[] order = new long[members.size()];
+            for (int i = 0; i < order.length; i++) order[i] = (long) hashOf(members.get(i)) << Integer.SIZE | i;
+            Arrays.sort(order);
+            number(order.length);
+            for (long each : order) condition(members.get((int) each), segments);
             return this;
+        }
+
+        private static int hashOf(Condition condition) {
+            return switch (condition) {
+                case Condition.HasTerm has -> has.term().term().hashCode();
+                case Condition.InRange in -> in.range().hashCode();
+                case Condition.Any any -> hashOf(any.members());
+                case Condition.All all -> hashOf(all.required()) + 1;
+                default -> 0;
+            };
+        }
+
+        private static int hashOf(List<Condition> members) {
+            int sum = 0;
+            for (Condition member : members) sum += hashOf(member);
+            return BitMixer.mix32(sum);
         }
 
         private Builder kind(Kind kind) {
