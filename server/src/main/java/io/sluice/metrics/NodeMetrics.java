@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +31,8 @@ public final class NodeMetrics {
     private final Map<String, List<Meter>> metersByIndex = new HashMap<>();
     private volatile WriterFigures writer = WriterFigures.NONE;
     private volatile double logStretch = 1;
+    private List<CopyStatus> grouped = List.of();
+    private Map<String, List<CopyStatus>> groups = Map.of();
 
     public NodeMetrics(MeterRegistry meters, Supplier<NodeStatus> status, ClusterView cluster, CatalogService catalog) {
         this.meters = meters;
@@ -150,8 +153,17 @@ public final class NodeMetrics {
 
     private Stream<CopyStatus> copies(String name) {
         IndexMetadata index = catalog.current().indices().get(name);
-        return status.get().copies().stream()
-                .filter(copy -> index != null && copy.shard().indexUuid().equals(index.uuid()));
+        return index == null ? Stream.empty() : copiesByIndex().getOrDefault(index.uuid(), List.of()).stream();
+    }
+
+    /** A scrape asks six times for each of perhaps thousands of indices. */
+    private synchronized Map<String, List<CopyStatus>> copiesByIndex() {
+        List<CopyStatus> now = status.get().copies();
+        if (!now.equals(grouped))
+            groups = now.stream()
+                    .collect(Collectors.groupingBy(copy -> copy.shard().indexUuid()));
+        grouped = now;
+        return groups;
     }
 
     private Stream<PrimaryStatus> primaries() {

@@ -58,7 +58,7 @@ record BucketOpener(
             return new BucketCatalog(fibers, bucket);
         }
         // The catalog comes first: nothing is written to a bucket in a format that this release cannot read.
-        BucketCatalog catalog = new BucketCatalog(fibers, bucket);
+        BucketCatalog catalog = new BucketCatalog(fibers, bucket, fibers.call(disk::loadDefinitions));
         String inBucket = catalog.current().clusterUuid();
         if (onDisk != null && !onDisk.equals(inBucket)) throw notTheDisks(onDisk, "holds cluster " + inBucket);
         if (wanted != null && !wanted.equals(inBucket)) throw notTheWanted("holds cluster " + inBucket);

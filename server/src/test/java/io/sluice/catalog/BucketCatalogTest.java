@@ -20,6 +20,7 @@ import io.sluice.sim.World;
 import io.sluice.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,33 @@ final class BucketCatalogTest {
                 .hasSize(NODES * CHANGES)
                 .doesNotHaveDuplicates();
         assertThat(stored.version()).isEqualTo(NODES * CHANGES);
+    }
+
+    @Test
+    void aStartReadsOnlyTheDefinitionsThatItsDiskLacks() {
+        World world = new World(1);
+        SimFibers fibers = new SimFibers(world);
+        List<String> read = new ArrayList<>();
+        CompletableFuture<?> story = fibers.run(() -> {
+            BucketCatalog first = open(world, fibers, objects);
+            List.of("kept", "changed", "torn").forEach(name -> first.update(create(name)));
+            byte[] saved = KeptDefinitions.encode(first.current());
+            first.update(create("new"));
+            first.update(old -> {
+                IndexMetadata index = old.indices().get("changed");
+                return old.with(index.with(index.definition().next(Json.object(), Json.object())));
+            });
+            faults.refused = key -> {
+                if (key.startsWith(Keys.DEFINITIONS)) read.add(key);
+                return false;
+            };
+            Bucket bucket = new Bucket(fibers, _ -> new SimStore(world, objects, fibers, faults), Bucket.PART_BYTES);
+            var kept = KeptDefinitions.decode(Arrays.copyOf(saved, saved.length - 1));
+            assertThat(new BucketCatalog(fibers, bucket, kept).current()).isEqualTo(first.current());
+        });
+        assertThat(world.runUntil(story::isDone, 600_000)).isTrue();
+        story.join();
+        assertThat(read.stream().distinct()).hasSize(3).noneMatch(key -> key.contains("/u0/"));
     }
 
     @Test
