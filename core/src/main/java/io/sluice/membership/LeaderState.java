@@ -136,7 +136,14 @@ final class LeaderState implements Poller.Caller {
 
     private void tick() {
         poller.probeThoseDue();
-        for (PeerContact contact : FailureDetector.convict(poller.contacts(), poller.now())) {
+        List<PeerContact> convicted = FailureDetector.convict(poller.contacts(), poller.now());
+        if (!convicted.isEmpty()
+                && 2
+                                * poller.contacts().stream()
+                                        .filter(contact -> contact.gone)
+                                        .count()
+                        >= poller.contacts().size()) roll.watchForSuccessor();
+        for (PeerContact contact : convicted) {
             LOG.info("node [{}] is gone", contact.name);
             roll.entries.setAlive(contact.name, false);
             if (plannerDriver != null) plannerDriver.onGone(contact.name);

@@ -43,6 +43,7 @@ final class RollUpdater {
     private Moment leasedAt;
     private boolean deposed;
     private boolean cloned;
+    private long watchesUntil;
     private long writingSince = Long.MAX_VALUE;
 
     /** The last change that was noted only to renew the lease. */
@@ -132,6 +133,24 @@ final class RollUpdater {
 
     boolean hasStoredOrders() {
         return stored().orders().equals(orders);
+    }
+
+    /**
+     * Half the nodes have been counted out. If they are only cut off, they elect another within seconds, and until this one knows, the two
+     * take the shards from each other.
+     */
+    void watchForSuccessor() {
+        boolean watching = node.now() < watchesUntil;
+        watchesUntil = node.now() + MembershipTimes.ROLL_CHECK_EVERY;
+        if (watching) return;
+        node.fibers().start(() -> {
+            while (node.now() < watchesUntil && inOffice.getAsBoolean()) {
+                node.fibers().sleep(RETRY_MILLIS);
+                if (!node.bucket().budget().underPressure()) {
+                    var _ = readInTime();
+                }
+            }
+        });
     }
 
     /** Call it after changes. */

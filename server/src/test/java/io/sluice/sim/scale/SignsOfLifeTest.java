@@ -83,6 +83,18 @@ final class SignsOfLifeTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aControllerThatCountsMostNodesOutSoonNoticesItsSuccessor(int seed) {
+        start(5, seed);
+        ElectedNode old = cluster.controller();
+        List<ElectedNode> larger = others(old).subList(0, 3);
+        cluster.isolate(larger, Wires.Fault.REFUSED);
+        cluster.await(
+                "they have a controller", 5_000, () -> larger.stream().anyMatch(node -> node.member.isController()));
+        cluster.await("the old one knows", 600, () -> !old.member.isController());
+    }
+
+    @ParameterizedTest
     @MethodSource("seeds")
     void aControllerThatNobodyCanCallPassesItsOfficeOn(int seed) {
         start(3 + seed % 5, seed);
