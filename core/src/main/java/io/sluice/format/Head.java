@@ -7,9 +7,12 @@ import io.sluice.schema.PlusOne;
 import io.sluice.schema.Since;
 import io.sluice.schema.Tag;
 import io.sluice.schema.UnknownFields;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param logStart every record in an earlier slot is in one of these checkpoints, or in the log of a forfeit
  * @param logEnd the slot of the log's seal, noted before the log is removed; otherwise {@link #LOG_OPEN}
  * @param testimony null if every node that was told of the log has heard of each slot that was acknowledged
+ * @param withheld in a sealed head, the places in {@code entries}, rising, of shards that nobody may claim yet. It only ever shrinks
  */
 public record Head(
         String writer,
@@ -32,6 +36,7 @@ public record Head(
         @Since(2) List<Forfeit> forfeits,
         @Tag(1) @Appended List<Unarchived> unarchived,
         @Tag(2) @Appended @Nullable Testimony testimony,
+        @Tag(value = 3, critical = true) List<Integer> withheld,
         UnknownFields unknown) {
     public static final long LOG_OPEN = -1;
 
@@ -84,20 +89,36 @@ public record Head(
     }
 
     public static Head empty(String writer) {
-        return new Head(writer, 0, false, 0, LOG_OPEN, List.of(), List.of(), List.of(), null, UnknownFields.NONE);
+        return new Head(
+                writer, 0, false, 0, LOG_OPEN, List.of(), List.of(), List.of(), null, List.of(), UnknownFields.NONE);
     }
 
     public @Nullable Entry entry(ShardId shard) {
+        int place = placeOf(shard);
+        return place < 0 ? null : entries.get(place);
+    }
+
+    /** Whether nobody can have claimed the shard while this was the stored head. */
+    public boolean holds(ShardId shard) {
+        Entry entry = entry(shard);
+        return entry != null && !entry.released() && (!sealed || withholds(shard));
+    }
+
+    public boolean withholds(ShardId shard) {
+        return !withheld.isEmpty() && Collections.binarySearch(withheld, placeOf(shard)) >= 0;
+    }
+
+    private int placeOf(ShardId shard) {
         int low = 0;
         int high = entries.size();
         while (low < high) {
             int middle = (low + high) >>> 1;
             int order = entries.get(middle).shard().compareTo(shard);
-            if (order == 0) return entries.get(middle);
+            if (order == 0) return middle;
             if (order < 0) low = middle + 1;
             else high = middle;
         }
-        return null;
+        return -1;
     }
 
     /** The shard's entry if it is of that term. A shard can return to an earlier writer, whose old entry is void. */
@@ -140,20 +161,45 @@ public record Head(
                 nextForfeits,
                 unarchived,
                 testimony,
+                withheld,
                 unknown);
     }
 
     public Head keeping(List<Unarchived> next) {
-        return new Head(writer, counter, sealed, logStart, logEnd, entries, forfeits, next, testimony, unknown);
+        return new Head(
+                writer, counter, sealed, logStart, logEnd, entries, forfeits, next, testimony, withheld, unknown);
     }
 
     public Head testifying(@Nullable Testimony next) {
-        return new Head(writer, counter, sealed, logStart, logEnd, entries, forfeits, unarchived, next, unknown);
+        return new Head(
+                writer, counter, sealed, logStart, logEnd, entries, forfeits, unarchived, next, withheld, unknown);
     }
 
     public Head seal(long nextLogEnd) {
         return new Head(
-                writer, counter + 1, true, logStart, nextLogEnd, entries, forfeits, unarchived, testimony, unknown);
+                writer,
+                counter + 1,
+                true,
+                logStart,
+                nextLogEnd,
+                entries,
+                forfeits,
+                unarchived,
+                testimony,
+                withheld,
+                unknown);
+    }
+
+    /** Sealed, with those shards free to claim. Of the others it withholds all that it holds now. */
+    public Head freeing(Set<ShardId> shards) {
+        List<Integer> rest = (sealed
+                        ? withheld.stream()
+                        : IntStream.range(0, entries.size()).boxed())
+                .filter(place -> !entries.get(place).released()
+                        && !shards.contains(entries.get(place).shard()))
+                .toList();
+        return new Head(
+                writer, counter + 1, true, logStart, logEnd, entries, forfeits, unarchived, testimony, rest, unknown);
     }
 
     public byte[] encode() {

@@ -153,6 +153,12 @@ final class PrimaryRole implements Takeover.Order {
     }
 
     @Override
+    public long heardTerm() {
+        Copy copy = follower.copy(shard);
+        return copy == null ? 0 : copy.heardTerm();
+    }
+
+    @Override
     public boolean isFirst() {
         return first;
     }

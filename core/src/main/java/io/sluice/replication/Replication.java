@@ -55,6 +55,7 @@ public final class Replication {
         this.takeover = new Takeover(node.fibers(), node.bucket(), node.logBytes(), node.passes(), witnesses::ask);
         this.turns = new TakeoverTurns(node);
         takeover.onLogged(turns::hasten);
+        takeover.expect(turns::upcoming);
     }
 
     public void start() {

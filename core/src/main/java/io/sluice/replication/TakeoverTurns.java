@@ -4,6 +4,7 @@ import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Signal;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -32,6 +33,9 @@ final class TakeoverTurns {
 
     /** One that takes longer is loading, or stuck, and holds up no other. */
     private static final long LONGEST_TURN_MILLIS = 5_000;
+
+    /** About a second's worth, so their copies' proofs outlast the wait. Each write of the old head frees so many. */
+    private static final int FREED_AHEAD = 256;
 
     private static final long POLL_MILLIS = 20;
 
@@ -80,6 +84,16 @@ final class TakeoverTurns {
         awaitedUnderWay.remove(shard);
         CompletableFuture<Boolean> turn = waiting.remove(shard);
         if (turn != null) turn.complete(false);
+    }
+
+    /** Those that have had their turn or need none, and the next in line. */
+    Collection<ShardId> upcoming() {
+        Set<ShardId> soon = new HashSet<>(unfinished);
+        waiting.keySet().stream()
+                .filter(shard -> !awaited.contains(shard))
+                .skip(node.passes().shardsWorth(FREED_AHEAD))
+                .forEach(soon::remove);
+        return soon;
     }
 
     private void deal() {

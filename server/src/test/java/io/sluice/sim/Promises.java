@@ -12,8 +12,10 @@ import io.sluice.replication.follow.Copy;
 import io.sluice.shard.Freshness;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,7 +27,7 @@ final class Promises implements SimBucket.Observer {
     private final SimBucket bucket;
     private final List<SimNode> nodes;
     private final SortedMap<ShardId, ShardHistory> shards = new TreeMap<>();
-    private final Set<String> sealedWriters = new HashSet<>();
+    private final Map<String, Head> sealedHeads = new HashMap<>();
     private final StoredLogs logs = new StoredLogs();
     private long longestLogBytes = Long.MAX_VALUE;
 
@@ -55,12 +57,22 @@ final class Promises implements SimBucket.Observer {
                     term == history.ownerTerm + 1,
                     () -> "P4: " + key + " goes from term " + history.ownerTerm + " to " + term);
             require(!history.retired, () -> key + " is replaced after its tombstone");
+            ShardId claimed = ShardId.parse(key.split("/", -1)[1]);
+            require(
+                    sealedHeads.values().stream().noneMatch(head -> head.withholds(claimed)),
+                    () -> "P3: " + claimed + " is claimed while a sealed head withholds it");
             history.ownerTerm = term;
             history.retired = Owner.decode(bytes).isTombstone();
         } else if (key.endsWith("/head")) {
             Head head = Head.decode(bytes);
-            require(head.sealed() || !sealedWriters.contains(head.writer()), () -> "P4: " + key + " is unsealed again");
-            if (head.sealed()) sealedWriters.add(head.writer());
+            require(
+                    head.sealed() || !sealedHeads.containsKey(head.writer()),
+                    () -> "P4: " + key + " is unsealed again");
+            Head before = sealedHeads.get(head.writer());
+            require(
+                    before == null || before.withheld().containsAll(head.withheld()),
+                    () -> "P3: " + key + " withholds a shard again");
+            if (head.sealed()) sealedHeads.put(head.writer(), head);
             else head.entries().forEach(this::onEntry);
         } else if (key.contains("/log/")) {
             LogSlot.decode(bytes)

@@ -43,6 +43,8 @@ final class SimNode implements Machine {
 
     private record Hastened(ShardId shard, long seqNo) {}
 
+    private boolean knowsShardsAtStart;
+
     private final World world;
     private final String name;
     private final Settings settings;
@@ -163,6 +165,11 @@ final class SimNode implements Machine {
         run = new Run();
     }
 
+    /** Its runs find every index in the catalog when they start. */
+    void knowShardsAtStart() {
+        knowsShardsAtStart = true;
+    }
+
     void restartOnItsDisk() {
         run = new Run();
     }
@@ -226,6 +233,11 @@ final class SimNode implements Machine {
         @Override
         public void requireMapping(ShardId shard, long mappingVersion) {
             if (isDeleted(shard)) throw new CancellationException("the index of " + shard + " is deleted");
+        }
+
+        @Override
+        public boolean existedAtStart(ShardId shard) {
+            return knowsShardsAtStart;
         }
 
         @Override

@@ -237,6 +237,7 @@ class BucketCheckTest {
                 List.of(),
                 List.of(new Head.Unarchived(entry.shard(), entry.term(), log)),
                 null,
+                List.of(),
                 UnknownFields.NONE);
         bucket.objects().put(Keys.head(head.writer()), keeping.encode());
         bucket.objects().remove(Keys.log(head.writer(), log.from()));

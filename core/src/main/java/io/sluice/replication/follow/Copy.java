@@ -112,6 +112,10 @@ public final class Copy {
         return changes.await(() -> applied != null && applied.maxSeqNo() >= seqNo, millis);
     }
 
+    public long heardTerm() {
+        return source.term();
+    }
+
     /** Waits until it has heard of any term, and returns the latest, or 0. */
     public long awaitTerm(long millis) {
         changes.await(() -> !open || source.term() > 0, millis);

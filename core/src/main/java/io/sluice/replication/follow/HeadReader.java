@@ -142,10 +142,10 @@ final class HeadReader {
         });
     }
 
-    /** Nobody else can claim a shard that an unsealed head holds, so that head had the latest checkpoint. */
+    /** Nobody else can claim a shard that a head holds, so that head had the latest checkpoint. */
     boolean proveIfHeld(Head head, Copy copy, Moment sentAt) {
         Head.Entry entry = head.entry(copy.shard());
-        if (head.sealed() || entry == null || entry.released()) return false;
+        if (entry == null || !head.holds(copy.shard())) return false;
         prove(copy, Owner.Base.of(entry, null), sentAt);
         return true;
     }

@@ -9,7 +9,9 @@ import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
 import io.sluice.format.Owner;
 import io.sluice.format.Stored;
+import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,11 @@ public final class Seals {
         Stored<Head> head = seen;
         while (!head.value().sealed()) head = replace(head, head.value().seal(Head.LOG_OPEN));
         return head;
+    }
+
+    /** Replaces the head by its {@link Head#freeing}, unless it has changed. Returns what is stored then. */
+    Stored<Head> tryFree(Stored<Head> seen, Set<ShardId> shards) {
+        return replace(seen, seen.value().freeing(shards));
     }
 
     /**

@@ -1,6 +1,7 @@
 package io.sluice.replication.takeover;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Formats;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Hedging;
@@ -14,7 +15,10 @@ import io.sluice.format.Stored;
 import io.sluice.id.ShardId;
 import io.sluice.load.Passes;
 import io.sluice.runtime.Fibers;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +40,8 @@ public final class Takeover {
 
     /** Shorter than a failed takeover waits for its next try, which must look at the log afresh. */
     private static final long DEPOSED_KEPT_MILLIS = 2_000;
+
+    private static final long OVERTAKEN_POLL_MILLIS = 200;
 
     /** The new owner record, and the log records to replay on top of its base. */
     public record Won(Stored<Owner> owner, ShardLog log) {}
@@ -59,9 +65,14 @@ public final class Takeover {
 
         /** False if the shard is taken only to end it. */
         boolean needsItsData();
+
+        /** The latest term that this node has seen in the bucket meanwhile, or 0. */
+        default long heardTerm() {
+            return 0;
+        }
     }
 
-    private record Deposed(Head head, SealedLog log) {}
+    private record Deposed(Head head, SealedLog log, WithheldShards withheld) {}
 
     private final Fibers fibers;
     private final Bucket bucket;
@@ -81,6 +92,7 @@ public final class Takeover {
     private final Passes passes;
     private final HeadReads heads;
     private Consumer<ShardId> onLogged = _ -> {};
+    private Supplier<Collection<ShardId>> upcoming = List::of;
     private final Map<Owner.LogRange, CompletableFuture<SealedLog>> surveying = new HashMap<>();
 
     /**
@@ -106,6 +118,11 @@ public final class Takeover {
     /** The listener is told of shards that have records in a log which was just sealed. */
     public void onLogged(Consumer<ShardId> listener) {
         onLogged = listener;
+    }
+
+    /** Gives the shards that this node is taking, or is about to. */
+    public void expect(Supplier<Collection<ShardId>> shards) {
+        upcoming = shards;
     }
 
     /** A takeover has failed, perhaps for something in a log that may since have been mended. */
@@ -183,7 +200,14 @@ public final class Takeover {
         Stored<Head> seen = readUnlessDeposing(owner.writer());
         if (seen != null && hasLetGo(seen.value(), shard, owner)) return afterLettingGo(seen.value(), shard, owner);
         order.check(owner.term());
-        Deposed deposed = depose(owner.writer(), seen);
+        CompletableFuture<Deposed> work = depose(owner.writer(), seen);
+        // Witnesses that are out of reach are waited for 8 s. A node on their side needs no such wait, and may come
+        // first.
+        while (!fibers.waitFor(work, OVERTAKEN_POLL_MILLIS)) {
+            if (order.heardTerm() > owner.term()) return null;
+        }
+        Deposed deposed = fibers.await(work);
+        deposed.withheld().free(shard);
         Head.Entry entry = deposed.head().entry(shard, owner.term());
         if (entry == null || entry.released()) return afterLettingGo(deposed.head(), shard, owner);
         return new Ending(Owner.Base.of(entry, deposed.log().range()), deposed.log());
@@ -210,19 +234,20 @@ public final class Takeover {
     }
 
     /** {@code seen} is null only while another shard's takeover is deposing the writer. */
-    private Deposed depose(String writer, @Nullable Stored<Head> seen) {
+    private CompletableFuture<Deposed> depose(String writer, @Nullable Stored<Head> seen) {
         CompletableFuture<Deposed> shared = deposing.computeIfAbsent(
                 writer,
                 _ -> fibers.supply(() -> {
                     boolean keep = false;
                     try {
                         bucket.testConditions();
-                        Head head = seals.sealHead(Objects.requireNonNull(seen)).value();
+                        Stored<Head> sealed = seal(Objects.requireNonNull(seen));
+                        Head head = sealed.value();
                         CompletableFuture<Long> witnessed = fibers.supply(() -> witnessedSlots.applyAsLong(head));
                         SealedLog log = seals.sealLog(head, surveyBytes, witnessed);
                         log.knownShards().forEach(onLogged);
                         keep = passes.areMany(head.entries().size());
-                        return new Deposed(head, log);
+                        return new Deposed(head, log, new WithheldShards(fibers, seals, sealed, upcoming));
                     } finally {
                         if (!keep) deposing.remove(writer);
                         else if (usedAt.put(writer, fibers.millis()) == null)
@@ -230,7 +255,16 @@ public final class Takeover {
                     }
                 }));
         usedAt.replace(writer, fibers.millis());
-        return fibers.await(shared);
+        return shared;
+    }
+
+    /** Many shards are taken in turns, and meanwhile their copies would each read an owner record for every proof. */
+    private Stored<Head> seal(Stored<Head> seen) {
+        if (!passes.areMany(seen.value().entries().size()) || !Formats.atLevel(Formats.TAGGED_LEVEL))
+            return seals.sealHead(seen);
+        Stored<Head> head = seen;
+        while (!head.value().sealed()) head = seals.tryFree(head, new HashSet<>(upcoming.get()));
+        return head;
     }
 
     private void forgetOnceUnused(String writer) {
