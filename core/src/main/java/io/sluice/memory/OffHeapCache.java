@@ -1,5 +1,6 @@
 package io.sluice.memory;
 
+import java.util.function.Consumer;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
@@ -113,6 +114,11 @@ public final class OffHeapCache<K, V extends OffHeapCache.Value> {
 
     public void put(K key, V value) {
         change(key, _ -> value);
+    }
+
+    /** It counts as no use. The action may change the cache. */
+    public void forEach(Consumer<V> action) {
+        cache.asMap().values().forEach(action);
     }
 
     public void remove(K key) {

@@ -141,7 +141,7 @@ interface FirstKey {
 
         /** The codes are read first, so that their cache misses overlap. */
         private void read(PackedNumbers packed, int[] docs, int size, long[] keys) {
-            for (int i = 0; i < size; i++) keys[i] = packed.codeOf(docs[i]);
+            packed.codesOf(docs, size, keys);
             for (int i = 0; i < size; i++)
                 keys[i] = (keys[i] == PackedNumbers.NO_CODE ? missing : packed.docValue(keys[i])) ^ flip;
         }

@@ -44,10 +44,8 @@ public final class Grades {
         for (int first = 0; first < docs.size(); first += codes.length) {
             some.clear();
             docs.list(first, Math.min(docs.size(), first + codes.length), some);
-            int[] each = some.ints();
-            // Apart from the rest, so that the cache misses overlap.
-            for (int i = 0; i < some.length(); i++) codes[i] = column.codeOf(each[i]);
-            grade(column, tree, codes, some.length(), first);
+            column.codesOf(some.ints(), some.length(), codes);
+grade(column, tree, codes, some.length(), first);
         }
     }
 

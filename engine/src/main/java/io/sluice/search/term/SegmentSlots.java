@@ -1,5 +1,6 @@
 package io.sluice.search.term;
 
+import java.util.function.Consumer;
 import io.sluice.index.reader.LiveSegment;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -8,35 +9,45 @@ import org.apache.lucene.index.IndexReader.CacheKey;
 
 /** Gives the open segments of all of one index's shards on this node the lowest free {@link SegmentSlot}s. Any thread may call it. */
 final class SegmentSlots {
-    /** What terms hold of a smaller segment is not worth looking for. It goes when its slot's number is used again. */
-    private static final int LEAST_DOCS_OF_A_LARGE_SEGMENT = 1 << 14;
+    /** What terms hold of fewer documents is not worth looking for. It goes when a slot's number is used again. */
+    private static final int LEAST_DOCS_SWEPT = 1 << 14;
+
+    /** Going through every term takes a while, so closed segments may add one part in so many to what open ones hold. */
+    private static final int OPEN_DOCS_A_CLOSED_ONE = 32;
 
     private final Map<CacheKey, SegmentSlot> segmentSlots = new HashMap<>();
     private final BitSet taken = new BitSet();
-    private volatile int largeDepartures;
+    private final Consumer<SegmentSlots> sweep;
+    private long openDocs;
+    private long closedDocs;
+
+    /** The sweep lets go of what terms hold of closed segments. It must not block. */
+    SegmentSlots(Consumer<SegmentSlots> sweep) {
+        this.sweep = sweep;
+    }
 
     /** The segment is open. */
     synchronized SegmentSlot of(LiveSegment segment) {
         return segmentSlots.computeIfAbsent(segment.coreKey().getKey(), _ -> {
-            boolean large = segment.maxDoc() >= LEAST_DOCS_OF_A_LARGE_SEGMENT;
-            segment.coreKey().addClosedListener(key -> vacate(key, large));
-            SegmentSlot segmentSlot = new SegmentSlot(taken.nextClearBit(0));
+            int docs = segment.maxDoc();
+ openDocs += docs;
+ segment.coreKey().addClosedListener(key -> vacate(key, docs));
+SegmentSlot segmentSlot = new SegmentSlot(taken.nextClearBit(0));
             taken.set(segmentSlot.number);
             return segmentSlot;
         });
     }
 
-    @SuppressWarnings("NonAtomicVolatileUpdate")
-    private synchronized void vacate(CacheKey segment, boolean large) {
+    
+    private synchronized void vacate(CacheKey segment, int docs) {
         SegmentSlot segmentSlot = segmentSlots.remove(segment);
         if (segmentSlot == null) return;
         segmentSlot.vacated = true;
         taken.clear(segmentSlot.number);
-        if (large) largeDepartures++;
-    }
-
-    /** How many large segments have closed. */
-    int largeDepartures() {
-        return largeDepartures;
+        openDocs -= docs;
+        closedDocs += docs;
+        if (closedDocs < Math.max(LEAST_DOCS_SWEPT, openDocs / OPEN_DOCS_A_CLOSED_ONE)) return;
+        closedDocs = 0;
+        sweep.accept(this);
     }
 }

@@ -1,5 +1,8 @@
 package io.sluice.search.term;
 
+import java.util.HashSet;
+import java.util.Set;
+import io.sluice.capacity.CacheBuilders;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.memory.HeapCache;
@@ -45,7 +48,7 @@ public final class TermCache {
         // Changes that race may be lost until it is next weighed.
         private long spareHeapBytes;
         private long spareOffHeapBytes;
-        private int largeDepartures;
+        
         private int uses;
 
         private Entry(Key key) {
@@ -80,7 +83,7 @@ public final class TermCache {
         }
 
         void weigh() {
-            largeDepartures = key.index.largeDepartures();
+            
             Footprint now = tidy().plus(new Footprint(BYTES_AN_ENTRY + key.term.bytes().length, 0));
             Weighed known = weighed;
             if (!suits(known.heapBytes, now.heapBytes()) || !suits(known.offHeapBytes, now.offHeapBytes())) {
@@ -93,7 +96,7 @@ public final class TermCache {
         }
 
         private static boolean suits(long weight, long bytes) {
-            return bytes <= weight && bytes > (weight - MOST_SPARE_BYTES) / 2;
+            return bytes <= weight && bytes > (weight - MOST_SPARE_BYTES) / 8 * 7;
         }
 
         private static long withSpare(long bytes) {
@@ -103,6 +106,7 @@ public final class TermCache {
 
     private final OffHeapCache<Key, Weighed> terms;
     private final OffHeapMemory offHeap;
+    private final Set<SegmentSlots> unswept = ConcurrentHashMap.newKeySet();
     private final Vocabularies vocabularies;
 
     final HeldNorms norms;
@@ -130,7 +134,21 @@ public final class TermCache {
 
     /** For one search of the index that has this id. */
     public IndexTermStates indexTerms(String index) {
-        return new IndexTermStates(this, slotsByIndex.get(index, _ -> new SegmentSlots()));
+        return new IndexTermStates(this, slotsByIndex.get(index, _ -> new SegmentSlots(this::sweepSoon)));
+    }
+
+    /** A term that is not searched again would otherwise hold a merged or deleted segment's postings until its room is needed. */
+    private void sweepSoon(SegmentSlots index) {
+        if (unswept.add(index)) CacheBuilders.SHARED.execute(this::sweep);
+    }
+
+    private synchronized void sweep() {
+        Set<SegmentSlots> indices = new HashSet<>(unswept);
+        if (indices.isEmpty()) return;
+        unswept.removeAll(indices);
+        terms.forEach(known -> {
+            if (indices.contains(known.entry.key.index)) known.entry.weigh();
+        });
     }
 
     ShardFields fieldsOf(IndexReader shard, int identity, SegmentSlots segmentSlots) {
@@ -147,9 +165,9 @@ public final class TermCache {
         Weighed known = terms.peek(key);
         Entry entry = known == null ? null : known.entry;
         if (entry != null && entry.notesThisUse()) terms.getIfPresent(key);
-        if (entry != null && entry.largeDepartures == index.largeDepartures()) return entry;
-        if (entry == null) entry = new Entry(key);
-        entry.weigh();
+        if (entry != null) return entry;
+ entry = new Entry(key);
+entry.weigh();
         return entry;
     }
 

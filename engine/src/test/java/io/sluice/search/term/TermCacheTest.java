@@ -1,5 +1,8 @@
 package io.sluice.search.term;
 
+import java.util.ArrayList;
+import org.apache.lucene.index.LeafReaderContext;
+import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.memory.MemoryLedger;
@@ -18,6 +21,9 @@ import org.apache.lucene.store.ByteBuffersDirectory;
 import org.junit.jupiter.api.Test;
 
 class TermCacheTest {
+    private static final int NUMBERS = 70;
+    private static final int NUMBERED_DOCS = 280_000;
+
     private final ShardPlan plan = new ShardPlan(Techniques.NONE);
     private final TermCache kept = new TermCache(new MemoryLedger(128 << 20));
 
@@ -41,6 +47,43 @@ class TermCacheTest {
                 }
             }
         }
+    }
+
+    @Test
+    void thePostingsOfAClosedSegmentAreLetGoThoughNobodySearchesAgain() throws IOException {
+        MemoryLedger memory = new MemoryLedger(128 << 20);
+        TermCache cache = new TermCache(memory);
+        try (DirectoryReader shard = shardOfNumbers()) {
+            assertThat(holdEach(cache, shard)).doesNotContainNull();
+            assertThat(memory.balance("off_heap.terms").usedBytes()).isGreaterThan(2 * NUMBERED_DOCS);
+        }
+        eventually(() -> assertThat(memory.balance("off_heap.terms").usedBytes()).isLessThan(NUMBERED_DOCS));
+    }
+
+    @Test
+    void withNoRoomOutsideTheHeapTheCallerReadsTheFile() throws IOException {
+        MemoryLedger memory = new MemoryLedger(128 << 20, 0, Runnable::run);
+        try (DirectoryReader shard = shardOfNumbers()) {
+            assertThat(holdEach(new TermCache(memory), shard)).containsOnlyNulls();
+            assertThat(memory.balance("off_heap.slack").refusals()).isEqualTo(NUMBERS);
+        }
+    }
+
+    private List<HeldDocs> holdEach(TermCache cache, DirectoryReader shard) throws IOException {
+        ShardTermStates terms = cache.indexTerms("index").termStates(shard, 0, plan);
+        LeafReaderContext segment = terms.largest();
+        List<HeldDocs> held = new ArrayList<>();
+        for (int i = 0; i < NUMBERS; i++) held.add(terms.find(new Term("number", "" + i)).docs(segment, NUMBERED_DOCS));
+        return held;
+    }
+
+    private static DirectoryReader shardOfNumbers() throws IOException {
+        ByteBuffersDirectory files = new ByteBuffersDirectory();
+        try (IndexWriter writer = new IndexWriter(files, new IndexWriterConfig().setRAMBufferSizeMB(64))) {
+            for (int i = 0; i < NUMBERED_DOCS; i++)
+                writer.addDocument(List.of(new StringField("number", "" + i % NUMBERS, Field.Store.NO)));
+        }
+        return DirectoryReader.open(files);
     }
 
     private static int redIn(DirectoryReader shard, ShardTermStates terms) throws IOException {
