@@ -52,3 +52,5 @@ With pauses that rare, ZGC's barriers and threads are no longer worth their cost
 
 For half an hour we used G1 at every size (`afa73343`). Then we gave a node 24 GB of heap, and 5 GB of arrays and small objects that were replaced at 25 MB/s. G1 paused for 20 to 140 ms every 4.5 s, and for 620 ms while they filled. The machine was overloaded and
 the node had too many collector threads, so that is too harsh, but we could not show that G1 holds a p99 of 25 ms there. **Over 8 GB, with four cores or more, a node keeps ZGC.** The boundary is the largest heap at which we saw G1 do well.
+
+With the caches' arrays outside the heap, [G1 runs at every size](off-heap.md#the-collector).

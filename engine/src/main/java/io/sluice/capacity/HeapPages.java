@@ -15,7 +15,9 @@ import org.slf4j.LoggerFactory;
  * first touch of 2 MB can take 5 ms, and would otherwise fall in a pause. Touching the whole heap would delay a start by seconds.
  */
 public final class HeapPages {
-    private static final long AHEAD_BYTES = 64 << 20;
+    /** More than a pause moves there, which grows with the node. */
+    private static final long AHEAD_BYTES =
+            Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 32);
 
     /** No file can be mapped during a step. */
     private static final long STEP_BYTES = 2 << 20;

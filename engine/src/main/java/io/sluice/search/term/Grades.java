@@ -45,7 +45,7 @@ public final class Grades {
             some.clear();
             docs.list(first, Math.min(docs.size(), first + codes.length), some);
             column.codesOf(some.ints(), some.length(), codes);
-grade(column, tree, codes, some.length(), first);
+            grade(column, tree, codes, some.length(), first);
         }
     }
 

@@ -1,10 +1,10 @@
 package io.sluice.search.term;
 
-import java.util.function.Consumer;
 import io.sluice.index.reader.LiveSegment;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.apache.lucene.index.IndexReader.CacheKey;
 
 /** Gives the open segments of all of one index's shards on this node the lowest free {@link SegmentSlot}s. Any thread may call it. */
@@ -30,15 +30,14 @@ final class SegmentSlots {
     synchronized SegmentSlot of(LiveSegment segment) {
         return segmentSlots.computeIfAbsent(segment.coreKey().getKey(), _ -> {
             int docs = segment.maxDoc();
- openDocs += docs;
- segment.coreKey().addClosedListener(key -> vacate(key, docs));
-SegmentSlot segmentSlot = new SegmentSlot(taken.nextClearBit(0));
+            openDocs += docs;
+            segment.coreKey().addClosedListener(key -> vacate(key, docs));
+            SegmentSlot segmentSlot = new SegmentSlot(taken.nextClearBit(0));
             taken.set(segmentSlot.number);
             return segmentSlot;
         });
     }
 
-    
     private synchronized void vacate(CacheKey segment, int docs) {
         SegmentSlot segmentSlot = segmentSlots.remove(segment);
         if (segmentSlot == null) return;

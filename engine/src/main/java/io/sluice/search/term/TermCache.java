@@ -1,16 +1,16 @@
 package io.sluice.search.term;
 
-import java.util.HashSet;
-import java.util.Set;
-import io.sluice.capacity.CacheBuilders;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.sluice.capacity.CacheBuilders;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.memory.OffHeapCache;
 import io.sluice.memory.OffHeapMemory;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.IndexReader.CacheKey;
@@ -48,7 +48,7 @@ public final class TermCache {
         // Changes that race may be lost until it is next weighed.
         private long spareHeapBytes;
         private long spareOffHeapBytes;
-        
+
         private int uses;
 
         private Entry(Key key) {
@@ -83,7 +83,7 @@ public final class TermCache {
         }
 
         void weigh() {
-            
+
             Footprint now = tidy().plus(new Footprint(BYTES_AN_ENTRY + key.term.bytes().length, 0));
             Weighed known = weighed;
             if (!suits(known.heapBytes, now.heapBytes()) || !suits(known.offHeapBytes, now.offHeapBytes())) {
@@ -166,8 +166,8 @@ public final class TermCache {
         Entry entry = known == null ? null : known.entry;
         if (entry != null && entry.notesThisUse()) terms.getIfPresent(key);
         if (entry != null) return entry;
- entry = new Entry(key);
-entry.weigh();
+        entry = new Entry(key);
+        entry.weigh();
         return entry;
     }
 

@@ -1,7 +1,5 @@
 package io.sluice.search.term;
 
-import java.util.ArrayList;
-import org.apache.lucene.index.LeafReaderContext;
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,12 +8,14 @@ import io.sluice.search.plan.ShardPlan;
 import io.sluice.search.plan.Techniques;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.junit.jupiter.api.Test;
@@ -57,7 +57,8 @@ class TermCacheTest {
             assertThat(holdEach(cache, shard)).doesNotContainNull();
             assertThat(memory.balance("off_heap.terms").usedBytes()).isGreaterThan(2 * NUMBERED_DOCS);
         }
-        eventually(() -> assertThat(memory.balance("off_heap.terms").usedBytes()).isLessThan(NUMBERED_DOCS));
+        eventually(
+                () -> assertThat(memory.balance("off_heap.terms").usedBytes()).isLessThan(NUMBERED_DOCS));
     }
 
     @Test
@@ -73,7 +74,8 @@ class TermCacheTest {
         ShardTermStates terms = cache.indexTerms("index").termStates(shard, 0, plan);
         LeafReaderContext segment = terms.largest();
         List<HeldDocs> held = new ArrayList<>();
-        for (int i = 0; i < NUMBERS; i++) held.add(terms.find(new Term("number", "" + i)).docs(segment, NUMBERED_DOCS));
+        for (int i = 0; i < NUMBERS; i++)
+            held.add(terms.find(new Term("number", "" + i)).docs(segment, NUMBERED_DOCS));
         return held;
     }
 
