@@ -46,9 +46,14 @@ public final class Bucket {
         return Math.clamp(bytes / partBytes, 1, Priority.RECOVERY.streams);
     }
 
+    /** Whether moving it takes long enough to be worth a few more requests. */
+    public boolean isLarge(long bytes) {
+        return bytes > partBytes;
+    }
+
     /** For the upload or download of a merged segment. */
     public Priority mergePriority(long bytes) {
-        return bytes > partBytes ? Priority.LARGE_MERGE : Priority.MERGE;
+        return isLarge(bytes) ? Priority.LARGE_MERGE : Priority.MERGE;
     }
 
     /**

@@ -11,6 +11,10 @@ public enum Priority {
     CATCH_UP(16),
     /** A copy that is not serving yet. */
     RECOVERY(24),
+    /** What a partial copy still lacks. */
+    BACKFILL(24),
+    /** A few kilobytes of that, which a read is waiting for. There may be more than any cap allows, and only the backfill ends them. */
+    ON_DEMAND(16),
     MERGE(8),
     /** A merged segment of more than one part. It is in no hurry, and each stream takes its part of the link from packs. */
     LARGE_MERGE(2),

@@ -25,6 +25,9 @@ public final class RequestBudget {
     /** A load keeps merges queued for hours, and makes garbage that would fill the store if cleanup waited for them. */
     private static final long LONGEST_WAIT_MILLIS = 5_000;
 
+    /** Streams share the link equally, and another copy's searched parts come before this one's sources. */
+    private static final int BACKFILL_STREAMS_BESIDE_A_LOAD = 2;
+
     /** The oldest job goes first, so that several large transfers end one after another and not all at the end. */
     private record Waiter(long job, long arrival, Signal turn) {
         static final Comparator<Waiter> ORDER =
@@ -179,7 +182,9 @@ public final class RequestBudget {
     }
 
     private boolean hasFreeStream(Priority priority) {
-        return streams.getOrDefault(priority, 0) < priority.streams;
+        boolean yields = priority == Priority.BACKFILL
+                && streams.getOrDefault(Priority.RECOVERY, 0) + streams.getOrDefault(Priority.CATCH_UP, 0) > 0;
+        return streams.getOrDefault(priority, 0) < (yields ? BACKFILL_STREAMS_BESIDE_A_LOAD : priority.streams);
     }
 
     private long millisUntilToken() {

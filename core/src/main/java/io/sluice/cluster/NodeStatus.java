@@ -1,5 +1,6 @@
 package io.sluice.cluster;
 
+import io.sluice.schema.Tag;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.load.NodeLoad;
@@ -107,6 +108,8 @@ public record NodeStatus(
      * @param bytesFetched a running total
      * @param progress it grows while the copy is getting nearer, however slowly, waiting its turn included
      * @param failure why its disk keeps it out of service, or null
+     * @param keepsUpInPart whether it is partial, and would otherwise {@linkplain #keepsUp keep up}. In all else a partial copy shows as
+     *     loading, so that nothing relies on it
      */
     public record CopyStatus(
             ShardId shard,
@@ -119,7 +122,8 @@ public record NodeStatus(
             long bytesBehind,
             long bytesFetched,
             long progress,
-            @Nullable String failure) {
+            @Nullable String failure,
+            @Tag(1) boolean keepsUpInPart) {
         public static final long NO_PROOF = -1;
 
         /** Proofs come every 3 s. */
@@ -127,6 +131,27 @@ public record NodeStatus(
 
         /** A copy may serve while it is seconds behind, as it does on its way back from an absence. */
         public static final long KEEPS_UP_MILLIS = 1_500;
+
+        /** For a copy that is not partial. */
+        public CopyStatus(
+                ShardId shard,
+                CheckpointId applied,
+                CheckpointId latest,
+                boolean following,
+                long lagMillis,
+                long proofAgeMillis,
+                long sizeBytes,
+                long bytesBehind,
+                long bytesFetched,
+                long progress,
+                @Nullable String failure) {
+            this(shard, applied, latest, following, lagMillis, proofAgeMillis, sizeBytes, bytesBehind, bytesFetched, progress, failure, false);
+        }
+
+        /** As it shows while it is partial. */
+        public CopyStatus asPartial() {
+            return new CopyStatus(shard, CheckpointId.NONE, latest, false, lagMillis, NO_PROOF, sizeBytes, bytesBehind, bytesFetched, progress, failure, keepsUp());
+        }
 
         /** False while it refuses searches. */
         public boolean serving() {

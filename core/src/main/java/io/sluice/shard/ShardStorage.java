@@ -1,5 +1,7 @@
 package io.sluice.shard;
 
+import java.util.function.LongToIntFunction;
+import java.util.concurrent.CompletableFuture;
 import io.sluice.id.CheckpointId;
 import io.sluice.load.DiskReserve;
 import java.io.Closeable;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * its methods may block unless they say otherwise.
  */
 public interface ShardStorage {
-    /** Whether the file is here whole. One left by an earlier process is checked first, and deleted if it is bad. */
+    /** Whether the file is here whole, or was {@linkplain StagedDownload#openEarly opened early}. One left by an earlier process is checked first, and deleted if it is bad. */
     boolean has(IndexFile file) throws IOException;
 
     /**
@@ -23,6 +25,26 @@ public interface ShardStorage {
      * @param stripes into how many equal ranges to divide it, which may then be filled side by side
      */
     Download download(IndexFile file, int stripes) throws IOException;
+
+    /** How many of the file's last bytes {@link #downloadInStages} needs, or 0 if it is of use only whole. It does not block. */
+    default int endBytes(IndexFile file) {
+        return 0;
+    }
+
+    /**
+     * As {@link #download}, with what searches read in stripes of its own. Null if this file, or what is here of it, does not allow that.
+     *
+     * @param stripes into how many to divide a range of that length
+     */
+    default @Nullable StagedDownload downloadInStages(IndexFile file, byte[] end, LongToIntFunction stripes)
+            throws IOException {
+        return null;
+    }
+
+    /** Whether any file was opened early, and is still arriving. It does not block. */
+    default boolean isPartial() {
+        return false;
+    }
 
     /** Reads part of a file that a {@link Primary.Capture} or a held merge keeps alive. */
     InputStream read(IndexFile file, long offset, long length) throws IOException;
@@ -97,12 +119,39 @@ public interface ShardStorage {
         void finish() throws IOException;
     }
 
+    /** A download whose file can be used once its first stage is here. */
+    interface StagedDownload extends Download {
+        /**
+         * From now on the file counts as here, until the download is closed unfinished. False if it must be whole first.
+         *
+         * @param demand is asked for the bytes that a read cannot do without
+         */
+        boolean openEarly(Demand demand) throws IOException;
+
+        /** Takes bytes ahead of their stripe, which will still bring them. */
+        void patch(long offset, byte[] bytes) throws IOException;
+
+        /** Closes the download of a file that is in use, and has the copy reopened. */
+        void fail(IOException cause) throws IOException;
+    }
+
+    /** Any thread may call it, and it does not block. */
+    interface Demand {
+        /** Completes once that range has been {@linkplain StagedDownload#patch patched} in. Cancelling it gives up. */
+        CompletableFuture<Void> fetch(long offset, int length);
+    }
+
     /** A range of a file that is filled from its start, by one thread at a time. */
     interface Stripe {
         /** The offset in the file of the first byte that it lacks. It does not block. */
         long position();
 
         long end();
+
+        /** Stripes are fetched in this order, from 0. */
+        default int stage() {
+            return 0;
+        }
 
         void append(byte[] bytes, int offset, int length) throws IOException;
     }

@@ -15,6 +15,11 @@ public interface LocalCopies {
     @Nullable
     Freshness freshness(ShardId shard);
 
+    /** Whether the copy can match and count, but still lacks sources or positions. */
+    default boolean isPartial(ShardId shard) {
+        return false;
+    }
+
     /** Completes once the copy serves that operation. It never fails, so callers set their own deadline. */
     CompletableFuture<Void> awaitSeqNo(ShardId shard, long seqNo);
 

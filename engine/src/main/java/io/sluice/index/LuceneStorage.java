@@ -1,5 +1,6 @@
 package io.sluice.index;
 
+import java.util.function.LongToIntFunction;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.id.CheckpointId;
 import io.sluice.index.folder.DiskHeadroom;
@@ -87,6 +88,16 @@ public final class LuceneStorage implements ShardStorage {
         return storage;
     }
 
+    /** From now on a segment may be served before all of it is here. Losing the rest then counts as damage. */
+    public void allowPartialCopy() {
+        intake.allowOpeningEarly(this::withdraw);
+    }
+
+    @Override
+    public boolean isPartial() {
+        return folder.isPartial();
+    }
+
     /** The checkpoint being served, or null if there is none. It takes no lock. The caller closes the view. */
     public @Nullable ShardView acquire() {
         return views.acquire();
@@ -162,10 +173,22 @@ public final class LuceneStorage implements ShardStorage {
     }
 
     @Override
+    public int endBytes(IndexFile file) {
+        return FileIntake.endBytes(file);
+    }
+
+    @Override
+    public @Nullable StagedDownload downloadInStages(IndexFile file, byte[] end, LongToIntFunction stripes)
+            throws IOException {
+        return intake.downloadInStages(file, end, stripes);
+    }
+
+    @Override
     public InputStream read(IndexFile file, long offset, long length) throws IOException {
         Objects.checkFromIndexSize(offset, length, file.length());
         WholeFile whole = folder.require(file.name());
         if (!whole.file.equals(file)) throw new NoSuchFileException(file + " is not the local " + whole.file);
+        if (whole.isArriving()) throw new NoSuchFileException(file + " is still being downloaded");
         return new FileRangeStream(whole, offset, length, audit);
     }
 

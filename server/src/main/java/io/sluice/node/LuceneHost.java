@@ -72,6 +72,8 @@ final class LuceneHost implements ShardHost {
                 damaged.add(shard);
                 onDamage.accept(shard);
             });
+            // Otherwise a damaged object would be served, and found out, again and again.
+            if (!damaged.contains(shard)) storage.allowPartialCopy();
             opened.put(shard, storage);
             return storage;
         }

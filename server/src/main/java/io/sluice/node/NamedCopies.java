@@ -27,6 +27,11 @@ record NamedCopies(LocalCopies copies, LongSupplier soleForMillis) implements Lo
     }
 
     @Override
+    public boolean isPartial(ShardId shard) {
+        return copies.isPartial(shard);
+    }
+
+    @Override
     public CompletableFuture<Void> awaitSeqNo(ShardId shard, long seqNo) {
         return copies.awaitSeqNo(shard, seqNo);
     }

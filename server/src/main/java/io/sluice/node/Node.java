@@ -143,8 +143,8 @@ final class Node {
                 priority -> new MeteredStore(
                         switch (priority) {
                             case URGENT -> urgent;
-                            case CATCH_UP -> bulk;
-                            case RECOVERY -> loading;
+                            case CATCH_UP, ON_DEMAND -> bulk;
+                            case RECOVERY, BACKFILL -> loading;
                             case MERGE, LARGE_MERGE, CLEANUP -> background;
                         },
                         priority,

@@ -1,5 +1,6 @@
 package io.sluice.node;
 
+import java.util.HashSet;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
@@ -102,6 +103,10 @@ final class Readiness {
                 idsOf(copies.stream().filter(CopyStatus::serving)));
     }
 
+    private Set<ShardId> partial() {
+        return idsOf(ownCopies.get().stream().filter(CopyStatus::keepsUpInPart));
+    }
+
     private static Set<ShardId> idsOf(Stream<CopyStatus> copies) {
         return copies.map(CopyStatus::shard).collect(Collectors.toSet());
     }
@@ -140,7 +145,7 @@ final class Readiness {
                         advancing.contains(shard) || hangsOnOneNode(shard, otherHolders(layout, shard), accounts))
                 .findFirst()
                 .orElse(null);
-        boolean hasNothingYet = serving.isEmpty() && !advancing.isEmpty();
+        boolean hasNothingYet = serving.isEmpty() && partial().isEmpty() && !advancing.isEmpty();
         if (harmable == null || !(hasNothingYet || deserted || carryTheTraffic(sample, accounts))) caughtUp = true;
         else if (!harmable.equals(awaited))
             LOG.warn("not ready until shard {} has loaded, since stopping another node could take it down", harmable);
@@ -149,7 +154,9 @@ final class Readiness {
 
     private List<ShardId> shortShards(Layout layout) {
         String self = cluster.localNode();
-        Set<ShardId> serving = account().serving();
+        Set<ShardId> serving = new HashSet<>(account().serving());
+        // No restart counts on such a node's copies.
+        if (layout.isSearchOnly(self)) serving.addAll(partial());
         // An absent node counts, since its copies are waited for.
         long places = layout.nodes().values().stream()
                 .filter(node -> !node.draining())

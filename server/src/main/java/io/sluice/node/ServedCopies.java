@@ -42,6 +42,12 @@ final class ServedCopies implements LocalCopies {
     }
 
     @Override
+    public boolean isPartial(ShardId shard) {
+        Copy copy = replication.copy(shard);
+        return copy != null && copy.freshness() != null && copy.storage().isPartial();
+    }
+
+    @Override
     public CompletableFuture<Void> awaitSeqNo(ShardId shard, long seqNo) {
         return waits.add(shard, seqNo);
     }

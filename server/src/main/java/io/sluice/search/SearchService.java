@@ -1,5 +1,6 @@
 package io.sluice.search;
 
+import io.sluice.search.serve.PartialCopies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -81,7 +82,7 @@ public final class SearchService implements AutoCloseable {
         this.bodies = new SearchBodies(memory);
         this.accounting = new CallAccounting(load, new SearchCounts(), new CostRanking());
         this.local = new LocalSearcher(copies, catalog, schemas, threads, accounting, memory, meters);
-        this.callReceiver = new CallReceiver(local, load);
+        this.callReceiver = new CallReceiver(new PartialCopies(local, copies, cluster, transport, bodies, meters), load);
         this.peers =
                 new Peers(cluster, transport, callReceiver, this::afterOneTick, System::nanoTime, Clock.SYSTEM, meters);
         CopyChooser chooser = new CopyChooser(

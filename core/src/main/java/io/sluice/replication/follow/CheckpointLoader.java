@@ -1,5 +1,6 @@
 package io.sluice.replication.follow;
 
+import io.sluice.blob.Requests;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.Priority;
 import io.sluice.blob.StoreHealth;
@@ -40,11 +41,13 @@ final class CheckpointLoader {
     private final ShardStorage storage;
     private final Downloader downloader;
     private final MergePrefetch merges;
+    private final Backfill backfill;
     private final NavigableMap<CheckpointId, Slice> slices = new TreeMap<>();
     private CheckpointId loading = CheckpointId.NONE;
     private long fetchedWhenDone;
     private LongSupplier movedWhileFetching = () -> 0;
     private boolean mayHaveLeftovers = true;
+    private boolean hasServed;
 
     CheckpointLoader(NodeContext node, ShardId shard, ShardStorage storage) {
         this.node = node;
@@ -52,6 +55,7 @@ final class CheckpointLoader {
         this.storage = storage;
         this.downloader = new Downloader(node, storage);
         this.merges = new MergePrefetch(node, storage, downloader);
+        this.backfill = new Backfill(node, storage, downloader);
     }
 
     ShardStorage storage() {
@@ -62,6 +66,7 @@ final class CheckpointLoader {
     void close() {
         dropSlices();
         merges.stopAll();
+        backfill.stop();
         try {
             node.fibers().perform(storage::close);
         } catch (UncheckedIOException e) {
@@ -100,16 +105,18 @@ final class CheckpointLoader {
     }
 
     long bytesFetched() {
-        return downloader.bytesFetched();
+        return downloader.bytesFetched() + backfill.bytesFetched();
     }
+
 
     /** It grows while files are checked or fetched, and while a fetch waits its turn behind others that are moving. */
     long progress() {
-        return storage.bytesChecked() + downloader.bytesFetched() + movedWhileFetching.getAsLong();
+        return storage.bytesChecked() + downloader.bytesFetched() + movedWhileFetching.getAsLong() + backfill.progress();
     }
 
     long bytesBehind() {
-        return Math.max(0, fetchedWhenDone - downloader.bytesFetched());
+        return Math.max(0, fetchedWhenDone - downloader.bytesFetched())
++ (fetchedWhenDone == 0 ? backfill.bytesLacking() : 0);
     }
 
     /** The pointer's slice has been added. */
@@ -127,6 +134,7 @@ final class CheckpointLoader {
 
     void load(Manifest manifest, boolean urgent, BooleanSupplier wanted) {
         loading = manifest.id();
+        backfill.onLoading(manifest);
         // What an earlier process or a failed load left may be just what keeps this checkpoint from fitting the disk.
         if (mayHaveLeftovers) keepOnlyFilesOf(manifest);
         mayHaveLeftovers = true;
@@ -158,6 +166,7 @@ final class CheckpointLoader {
             node.host().requireMapping(shard, manifest.mappingVersion());
             storage.serve(manifest.id(), manifest.commitPoint());
         });
+        hasServed = true;
         Trace.OPEN.tookMillis(node.now() - fetchedAt);
         drop(slices.headMap(manifest.id(), true));
     }
@@ -183,7 +192,10 @@ final class CheckpointLoader {
         long offset = movedWhileFetching.getAsLong() - store.moved(priority);
         movedWhileFetching = () -> offset + store.moved(priority);
         try {
-            downloader.fetch(files, node.bucket().requests(priority, wanted));
+            Requests requests = node.bucket().requests(priority, wanted);
+            // A whole copy stays whole, since others may be counting on it.
+            if (hasServed && !storage.isPartial()) downloader.fetch(files, requests);
+            else backfill.fetchEnough(files, requests);
         } finally {
             long total = movedWhileFetching.getAsLong();
             movedWhileFetching = () -> total;

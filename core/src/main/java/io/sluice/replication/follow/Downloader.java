@@ -1,5 +1,6 @@
 package io.sluice.replication.follow;
 
+import java.util.function.IntPredicate;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Requests;
 import io.sluice.format.StoredFile;
@@ -88,14 +89,20 @@ final class Downloader {
     private void fetchStriped(StoredFile file, Requests requests) {
         ShardStorage.Download download = fibers.call(() -> storage.download(file.file(), stripes(file)));
         try {
-            fibers.awaitAll(download.stripes().stream()
-                    .filter(stripe -> stripe.position() < stripe.end())
-                    .map(stripe -> fibers.run(() -> fetchStripe(file, stripe, requests)))
-                    .toList());
+            fibers.awaitAll(startStripes(file, download, _ -> true, requests));
             fibers.perform(() -> FileReceiver.finish(download, file));
         } finally {
             fibers.perform(download::close);
         }
+    }
+
+    /** Of those stages. */
+    List<CompletableFuture<Void>> startStripes(
+            StoredFile file, ShardStorage.Download download, IntPredicate stages, Requests requests) {
+        return download.stripes().stream()
+                .filter(stripe -> stages.test(stripe.stage()) && stripe.position() < stripe.end())
+                .map(stripe -> fibers.run(() -> fetchStripe(file, stripe, requests)))
+                .toList();
     }
 
     private void fetchStripe(StoredFile file, ShardStorage.Stripe stripe, Requests requests) {

@@ -13,12 +13,15 @@ public final class Damage {
 
     /** Among the failure and its causes, since Lucene's packed numbers, and caches, wrap what they meet. */
     public static @Nullable CorruptIndexException behind(Throwable failure) {
-        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-                .limit(MOST_CAUSES)
+        return causesOf(failure)
                 .filter(CorruptIndexException.class::isInstance)
                 .map(CorruptIndexException.class::cast)
                 .findFirst()
                 .orElse(null);
+    }
+
+    static Stream<Throwable> causesOf(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause).limit(MOST_CAUSES);
     }
 
     /** Lucene describes an input by its file's real path, of which no link changes the last two names. */

@@ -131,7 +131,7 @@ public final class DiskHeadroom {
             largestBytes = files.stream().mapToLong(IndexFile::length).max().orElse(0);
             largestSegmentBytes.accumulateAndGet(largestBytes, Math::max);
             space = folder.space();
-            setIncoming(0);
+            if (!folder.isPartial()) setIncoming(0);
             releaseThrough(maxSeqNo);
         }
 

@@ -83,7 +83,9 @@ public final class FileAudit {
     private void forEachFile(IOConsumer<WholeFile> check) {
         for (WholeFile file : folder.wholeFiles()) {
             try {
-                check.accept(file);
+                // It has no checksum of the whole yet, so a read's word is taken.
+                if (file.isArriving() && file.failedARead) throw new IOException("a read found damage");
+                if (!file.isArriving()) check.accept(file);
             } catch (NoSuchFileException e) {
                 reportDamage(file, e);
             } catch (FileSystemException e) {

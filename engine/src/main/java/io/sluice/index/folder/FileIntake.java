@@ -1,5 +1,9 @@
 package io.sluice.index.folder;
 
+import io.sluice.index.codec.PartPlace;
+import java.util.function.LongToIntFunction;
+import java.util.function.Consumer;
+import java.util.Objects;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
@@ -22,9 +26,12 @@ public final class FileIntake {
     /** At most this much of each stripe is fetched again after a crash. */
     private static final long RECORD_EVERY_BYTES = 8 << 20;
 
+    private static final int END_BYTES = 256 << 10;
+
     private final ShardFolder folder;
     private final long unreadFromBytes;
     private final LongConsumer onReceived;
+    private volatile @Nullable Consumer<IOException> onLost;
 
     /** The files being checked or downloaded. */
     private final Map<String, Activity> busy = new HashMap<>();
@@ -50,6 +57,11 @@ public final class FileIntake {
         this.folder = folder;
     }
 
+    /** @param onLost hears of a file that is in use and will not become whole */
+    public void allowOpeningEarly(Consumer<IOException> onLost) {
+        this.onLost = onLost;
+    }
+
     public boolean has(IndexFile file) throws IOException {
         folder.ensureOpen();
         if (folder.keepIfWhole(file)) return true;
@@ -69,7 +81,7 @@ public final class FileIntake {
      * as one that a restart has found. False if it must be downloaded after all.
      */
     public boolean link(IndexFile file, ShardFolder other) throws IOException {
-        if (!other.isWhole(file) || !claim(file.name(), Activity.CHECK)) return false;
+        if (!other.isWhole(file) || other.isArriving(file.name()) || !claim(file.name(), Activity.CHECK)) return false;
         try {
             if (folder.link(file.name(), other)) checkLeftover(file);
             return folder.keepIfWhole(file);
@@ -111,25 +123,45 @@ public final class FileIntake {
     }
 
     public ShardStorage.Download download(IndexFile file, int stripes) throws IOException {
+        Receiving download = receive(file, new FileRange(0, file.length(), 0).split(stripes));
+        return download == null ? new Finished() : download;
+    }
+
+    /** As {@link ShardStorage#endBytes}. A segment whose contents take more comes whole. */
+    public static int endBytes(IndexFile file) {
+        return file.name().endsWith(SegmentFiles.DATA) ? (int) Math.min(file.length(), END_BYTES) : 0;
+    }
+
+    /** As {@link ShardStorage#downloadInStages}. */
+    public ShardStorage.@Nullable StagedDownload downloadInStages(IndexFile file, byte[] end, LongToIntFunction stripes)
+            throws IOException {
+        List<FileRange> ranges = FileRange.inStages(file.length(), PartPlace.allIn(end, file.checksum()), stripes);
+        if (ranges.stream().allMatch(range -> range.stage() == 0)
+                || StripeProgress.wasBegunOtherwise(folder.pathOf(file.name()), ranges)) return null;
+        return receive(file, ranges);
+    }
+
+    /** Null if it is here. */
+    private @Nullable Receiving receive(IndexFile file, List<FileRange> ranges) throws IOException {
         if (!claim(file.name(), Activity.DOWNLOAD)) throw new IOException(file.name() + " is being downloaded already");
         FileChannel channel = null;
         try {
             folder.keep(file.name());
             if (folder.isWhole(file)) {
                 release(file.name());
-                return new Finished();
+                return null;
             }
             Progress earlier = folder.isUnproven(file.name()) ? takePaused(file.name()) : null;
             channel = folder.openForWriting(file.name());
             if (earlier != null
                     && earlier.file().equals(file)
-                    && earlier.stripes().size() == stripes) {
+                    && StripeProgress.rangesOf(earlier.stripes()).equals(ranges)) {
                 return new Receiving(channel, file, earlier.stripes());
             }
             return new Receiving(
                     channel,
                     file,
-                    StripeProgress.load(folder.pathOf(file.name()), channel, file, stripes, bytesChecked::addAndGet));
+                    StripeProgress.load(folder.pathOf(file.name()), channel, file, ranges, bytesChecked::addAndGet));
         } catch (IOException | RuntimeException e) {
             IOUtils.closeWhileHandlingException(channel);
             release(file.name());
@@ -181,11 +213,12 @@ public final class FileIntake {
         return new CorruptDataException("received more than the " + file.length() + " bytes of " + file.name());
     }
 
-    private final class Receiving implements ShardStorage.Download {
+    private final class Receiving implements ShardStorage.StagedDownload {
         private final FileChannel channel;
         private final IndexFile file;
         private final List<StripeProgress> progress;
         private final WriteBack writeBack = new WriteBack();
+        private volatile @Nullable Arrival arrival;
         private boolean closed;
 
         Receiving(FileChannel channel, IndexFile file, List<StripeProgress> progress) throws IOException {
@@ -205,6 +238,32 @@ public final class FileIntake {
             if (progress.size() > 1) folder.recordProgress(file.name(), progress);
         }
 
+        /** The end on the disk shows that it is the manifest's file, as it does after a restart. */
+        @Override
+        public boolean openEarly(ShardStorage.Demand demand) throws IOException {
+            if (onLost == null || !WholeFile.wasWrittenAs(folder.pathOf(file.name()), file)) return false;
+            Arrival begun = new Arrival(file, progress, demand);
+            arrival = begun;
+            record();
+            folder.markArriving(file, begun);
+            return true;
+        }
+
+        @Override
+        public void patch(long offset, byte[] bytes) throws IOException {
+            folder.ensureOpen();
+            Objects.requireNonNull(arrival).patch(channel, offset, bytes);
+        }
+
+        @Override
+        public void fail(IOException cause) throws IOException {
+            try {
+                close();
+            } finally {
+                Objects.requireNonNull(onLost).accept(cause);
+            }
+        }
+
         @Override
         public void finish() throws IOException {
             if (closed) throw new IOException("the download of " + file.name() + " is closed");
@@ -217,9 +276,13 @@ public final class FileIntake {
                     throw new CorruptDataException("expected " + file + " but received " + received);
                 }
                 if (progress.size() > 1) Files.deleteIfExists(StripeProgress.recordOf(folder.pathOf(file.name())));
+                Arrival early = arrival;
+                if (early != null) early.onWhole();
                 folder.markWhole(file).downloaded = true;
-                folder.keep(file.name());
+                // One that was opened early is kept already, unless the checkpoints have left it behind.
+                if (early == null) folder.keep(file.name());
             } finally {
+                folder.unmarkArriving(file.name());
                 release(file.name());
             }
         }
@@ -229,6 +292,7 @@ public final class FileIntake {
             if (closed) return;
             closed = true;
             try {
+                folder.unmarkArriving(file.name());
                 channel.close();
                 pause(new Progress(file, progress));
                 record();
@@ -255,12 +319,20 @@ public final class FileIntake {
             }
 
             @Override
+            public int stage() {
+                return stripe.range.stage();
+            }
+
+            @Override
             public void append(byte[] bytes, int offset, int length) throws IOException {
                 folder.ensureOpen();
                 long position = stripe.position();
                 if (length > stripe.end - position) throw tooLong(file);
-                FileWrites.writeFully(channel, position, bytes, offset, length);
-                stripe.add(bytes, offset, length);
+                // A patch takes turns with it.
+                synchronized (stripe) {
+                    FileWrites.writeFully(channel, position, bytes, offset, length);
+                    stripe.add(bytes, offset, length);
+                }
                 onReceived.accept(length);
                 if (position / RECORD_EVERY_BYTES != stripe.position() / RECORD_EVERY_BYTES) record();
                 writeBack.onWritten(channel, length);

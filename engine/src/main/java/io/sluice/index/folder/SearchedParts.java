@@ -26,6 +26,10 @@ public final class SearchedParts {
 
     private SearchedParts() {}
 
+    static boolean includes(String extension) {
+        return !SELDOM_READ.contains(extension);
+    }
+
     /** Returns how many bytes that was. */
     public static long pageIn(ShardFolder folder, SegmentInfo segment) throws IOException {
         long total = 0;
@@ -33,7 +37,7 @@ public final class SearchedParts {
         try (Directory files = new NIOFSDirectory(folder.path(), NoLockFactory.INSTANCE);
                 CompoundDirectory parts = segment.getCodec().compoundFormat().getCompoundReader(files, segment)) {
             for (String name : parts.listAll()) {
-                if (SELDOM_READ.contains(String.valueOf(IndexFileNames.getExtension(name)))) continue;
+                if (!includes(String.valueOf(IndexFileNames.getExtension(name)))) continue;
                 try (IndexInput in = parts.openInput(name, IOContext.DEFAULT.withHints(Unchecked.HINT))) {
                     for (long left = in.length(); left > 0; left -= buffer.length) {
                         folder.ensureOpen();

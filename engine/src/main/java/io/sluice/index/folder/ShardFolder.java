@@ -1,5 +1,8 @@
 package io.sluice.index.folder;
 
+import io.sluice.index.codec.checked.ArrivingInput;
+import org.apache.lucene.store.Directory;
+import org.jspecify.annotations.Nullable;
 import io.sluice.index.codec.checked.ResidentMemory;
 import io.sluice.shard.IndexFile;
 import java.io.IOException;
@@ -53,6 +56,8 @@ public final class ShardFolder {
     private final MMapDirectory mappedAtRandom;
     private final NIOFSDirectory unmapped;
     private final Map<String, WholeFile> whole = new ConcurrentHashMap<>();
+    /** Those of them that were opened early. */
+    private final Set<String> arriving = ConcurrentHashMap.newKeySet();
     /** On disk but not known to be whole: being written, partly downloaded, or left by an earlier process. */
     private final Set<String> unproven = new HashSet<>();
 
@@ -146,8 +151,12 @@ public final class ShardFolder {
     }
 
     public IndexInput openInput(String name, IOContext context) throws IOException {
-        require(name);
-        return mapped.openInput(name, context);
+        return open(mapped, require(name), context);
+    }
+
+    private static IndexInput open(Directory directory, WholeFile file, IOContext context) throws IOException {
+        IndexInput in = directory.openInput(file.file.name(), context);
+        return file.arrival == null ? in : new ArrivingInput(in, file.arrival);
     }
 
     /**
@@ -155,10 +164,11 @@ public final class ShardFolder {
      * megabytes around it and push out as much. {@link SearchedParts} does the reading ahead, and so does a merge.
      */
     public IndexInput openAtRandom(String name, IOContext context) throws IOException {
-        boolean large = require(name).file.length() > GROUPED_FILE_BYTES && name.endsWith(SegmentFiles.DATA);
+        WholeFile file = require(name);
+        boolean large = file.file.length() > GROUPED_FILE_BYTES && name.endsWith(SegmentFiles.DATA);
         // Mapping and unmapping cost more than the few kilobytes that are read so.
-        if (context.hints().contains(ReadOnceHint.INSTANCE)) return unmapped.openInput(name, context);
-        return (large ? mappedAtRandom : mapped).openInput(name, context);
+        if (context.hints().contains(ReadOnceHint.INSTANCE)) return open(unmapped, file, context);
+        return open(large ? mappedAtRandom : mapped, file, context);
     }
 
     /** Opens a file that the caller has pinned, to write it or to go on writing it. */
@@ -189,13 +199,44 @@ public final class ShardFolder {
     }
 
     synchronized WholeFile markWhole(IndexFile file, boolean unread) throws IOException {
+        WholeFile added = add(file, null);
+        added.unread = unread;
+        return added;
+    }
+
+    /** Lets a file be opened while its download goes on. */
+    synchronized void markArriving(IndexFile file, Arrival arrival) throws IOException {
+        add(file, arrival).downloaded = true;
+    }
+
+    private WholeFile add(IndexFile file, @Nullable Arrival arrival) throws IOException {
         ensureOpen();
         Path filePath = pathOf(file.name());
-        WholeFile added = new WholeFile(file, filePath, FileStamp.of(filePath));
-        added.unread = unread;
+        WholeFile added = new WholeFile(file, filePath, FileStamp.of(filePath), arrival);
         unproven.remove(file.name());
-        whole.put(file.name(), added);
+        // In this order, it never seems whole while a file of it is arriving.
+        if (arrival != null) arriving.add(file.name());
+        WholeFile before = whole.put(file.name(), added);
+        if (arrival == null) arriving.remove(file.name());
+        added.needsChecksum = before != null && before.isArriving() && before.needsChecksum;
         return added;
+    }
+
+    /** Its download has ended unfinished. */
+    synchronized void unmarkArriving(String name) {
+        if (!arriving.contains(name)) return;
+        whole.remove(name);
+        unproven.add(name);
+        arriving.remove(name);
+    }
+
+    /** Whether any file is in use and still being downloaded. It does not block. */
+    public boolean isPartial() {
+        return !arriving.isEmpty();
+    }
+
+    public boolean isArriving(String name) {
+        return arriving.contains(name);
     }
 
     public synchronized void pin(String name) {
@@ -256,6 +297,7 @@ public final class ShardFolder {
 
     /** Deletes a file whoever holds it. Readers that have it open are not disturbed. */
     public synchronized void discard(String name) {
+        unmarkArriving(name);
         WholeFile removed = whole.remove(name);
         if ((!unproven.remove(name) && removed == null) || closed) return;
         Path file = pathOf(name);

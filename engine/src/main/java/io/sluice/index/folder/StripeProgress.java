@@ -18,14 +18,16 @@ import java.util.zip.CRC32C;
  */
 final class StripeProgress {
     static final String RECORD_SUFFIX = ".partial";
+    final FileRange range;
     final long start;
     final long end;
     private final CRC32C checksum;
     private final AtomicLong position;
 
-    private StripeProgress(long start, long end, long position, CRC32C checksum) {
-        this.start = start;
-        this.end = end;
+    private StripeProgress(FileRange range, long position, CRC32C checksum) {
+        this.range = range;
+        this.start = range.start();
+        this.end = range.end();
         this.position = new AtomicLong(position);
         this.checksum = checksum;
     }
@@ -34,31 +36,46 @@ final class StripeProgress {
         return file.resolveSibling(file.getFileName() + RECORD_SUFFIX);
     }
 
+    /** One more byte tells a record of stages from one of as many equal stripes. */
+    private static int recordBytes(List<FileRange> ranges) {
+        return ranges.size() * Long.BYTES + (ranges.stream().anyMatch(range -> range.stage() > 0) ? 1 : 0);
+    }
+
+    static List<FileRange> rangesOf(List<StripeProgress> stripes) {
+        return stripes.stream().map(stripe -> stripe.range).toList();
+    }
+
+    /** Whether a download that was divided otherwise has left bytes there. */
+    static boolean wasBegunOtherwise(Path path, List<FileRange> ranges) throws IOException {
+        Path record = recordOf(path);
+        return Files.exists(path)
+                && Files.size(path) > 0
+                && !(Files.exists(record) && Files.size(record) == recordBytes(ranges));
+    }
+
     /** Takes up what the disk holds. Nothing here is trusted, since the checksum covers the bytes as they are now. */
-    static List<StripeProgress> load(Path path, FileChannel channel, IndexFile file, int count, IntConsumer onRead)
+    static List<StripeProgress> load(Path path, FileChannel channel, IndexFile file, List<FileRange> ranges, IntConsumer onRead)
             throws IOException {
         Path recordPath = recordOf(path);
         boolean hasHoles = Files.exists(recordPath);
-        if (channel.size() > file.length() || (hasHoles && Files.size(recordPath) != (long) count * Long.BYTES)) {
+        if (channel.size() > file.length() || (hasHoles && Files.size(recordPath) != recordBytes(ranges))) {
             channel.truncate(0);
             Files.deleteIfExists(recordPath);
         }
         long size = channel.size();
         ByteBuffer record = hasHoles && size > 0 ? ByteBuffer.wrap(Files.readAllBytes(recordPath)) : null;
         List<StripeProgress> stripes = new ArrayList<>();
-        for (int i = 0; i < count; i++) {
-            long start = file.length() * i / count;
-            long end = file.length() * (i + 1) / count;
+        for (FileRange range : ranges) {
             long reached = record == null ? size : Math.min(size, record.getLong());
-            long position = Math.clamp(reached, start, end);
+            long position = Math.clamp(reached, range.start(), range.end());
             stripes.add(
-                    new StripeProgress(start, end, position, WholeFile.checksumOf(channel, start, position, onRead)));
+                    new StripeProgress(range, position, WholeFile.checksumOf(channel, range.start(), position, onRead)));
         }
         return stripes;
     }
 
     static byte[] encode(List<StripeProgress> stripes) {
-        ByteBuffer record = ByteBuffer.allocate(stripes.size() * Long.BYTES);
+        ByteBuffer record = ByteBuffer.allocate(recordBytes(rangesOf(stripes)));
         stripes.forEach(stripe -> record.putLong(stripe.position()));
         return record.array();
     }

@@ -1,5 +1,6 @@
 package io.sluice.index.folder;
 
+import org.jspecify.annotations.Nullable;
 import io.sluice.index.codec.BodyChecksum;
 import io.sluice.shard.IndexFile;
 import java.io.EOFException;
@@ -18,7 +19,7 @@ import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.NIOFSDirectory;
 import org.apache.lucene.store.NoLockFactory;
 
-/** A local file that has the bytes its {@link IndexFile} describes, and what the audit still owes it. */
+/** A local file that has the bytes its {@link IndexFile} describes, or gets them as they are read, and what the audit still owes it. */
 public final class WholeFile {
     private static final int CHECKSUM_BUFFER_BYTES = 256 << 10;
 
@@ -39,10 +40,18 @@ public final class WholeFile {
     volatile boolean needsChecksum;
     volatile boolean downloaded;
 
-    WholeFile(IndexFile file, Path path, FileStamp stamp) {
+    /** Null unless it was opened early, and its download goes on. */
+    final @Nullable Arrival arrival;
+
+    WholeFile(IndexFile file, Path path, FileStamp stamp, @Nullable Arrival arrival) {
+        this.arrival = arrival;
         this.file = file;
         this.path = path;
         this.stamp = stamp;
+    }
+
+    public boolean isArriving() {
+        return arrival != null;
     }
 
     public boolean wasDownloaded() {

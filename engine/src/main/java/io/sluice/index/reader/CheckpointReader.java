@@ -1,5 +1,6 @@
 package io.sluice.index.reader;
 
+import io.sluice.index.folder.FolderDirectory;
 import io.sluice.index.folder.ShardFolder;
 import io.sluice.shard.CommitPoint;
 import java.io.IOException;
@@ -58,6 +59,11 @@ public final class CheckpointReader extends DirectoryReader {
         } finally {
             unpinFiles.run();
         }
+    }
+
+    /** Whether the reader is of a copy whose sources or positions are still being downloaded. */
+    public static boolean isPartial(DirectoryReader reader) {
+        return reader.directory() instanceof FolderDirectory files && files.folder.isPartial();
     }
 
     public List<LiveSegment> segments() {

@@ -1,5 +1,6 @@
 package io.sluice.index.writer;
 
+import io.sluice.index.folder.SegmentFiles;
 import io.sluice.error.SluiceException;
 import io.sluice.index.folder.DiskRoom;
 import io.sluice.index.folder.ShardFolder;
@@ -112,8 +113,9 @@ final class MergeRoom {
         MergePolicy.MergeSpecification kept = new MergePolicy.MergeSpecification();
         String shortage = null;
         for (MergePolicy.OneMerge merge : planned == null ? List.<MergePolicy.OneMerge>of() : planned.merges) {
-            long bytes = liveBytes(merge, context);
-            String lack = lackFor(bytes);
+            String lack = readsArrivingFile(merge)
+                    ? "the segments to merge are still being downloaded"
+                    : lackFor(liveBytes(merge, context));
             if (lack == null) kept.add(merge);
             else shortage = lack;
         }
@@ -121,6 +123,11 @@ final class MergeRoom {
         else if (shortage != null) await(shortage);
         else if (!asked && roundsLeft == 0) disk.notWaiting(this);
         return kept.merges.isEmpty() ? null : kept;
+    }
+
+    /** It would fetch them a few kilobytes at a time. */
+    private boolean readsArrivingFile(MergePolicy.OneMerge merge) {
+        return merge.segments.stream().anyMatch(segment -> folder.isArriving(segment.info.name + SegmentFiles.DATA));
     }
 
     /** Whether a merge that makes a segment of that size could start now. */

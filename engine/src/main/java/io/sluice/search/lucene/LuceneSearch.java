@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import io.sluice.index.reader.CheckpointReader;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.binary.Encoder;
 import io.sluice.index.document.Families;
@@ -128,7 +129,10 @@ public final class LuceneSearch {
         Matches matches = firstPage ? run.findAndCount(root, countLimit) : run.find(SearchRequest.COUNT_NONE);
         run.recall.end();
         if (share == Share.WHOLE) matches = matches.withFinalScores(request);
-        List<Hit> hits = switch (share) {
+        // A partial copy's node gets its hits elsewhere.
+        boolean partial = false;
+        for (OpenShard shard : shards) partial |= CheckpointReader.isPartial(shard.reader());
+        List<Hit> hits = switch (partial ? Share.FETCH_LATER : share) {
             case WHOLE -> run.fetch(matches.hits(), request.from());
             case FETCH_ALL -> run.fetch(matches.hits(), 0);
             case FETCH_BEST -> fetchBest(run, matches.hits());

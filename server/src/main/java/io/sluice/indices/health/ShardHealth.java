@@ -59,7 +59,7 @@ public record ShardHealth(List<WantedCopy> copies, @Nullable PrimaryStatus write
             WantedCopy copy = judgeCopy(index, number, node, orders, nodes);
             boolean replacesAnother = surplus > 0
                     && copy.state() == WantedCopy.State.INITIALIZING
-                    && orders.loading().contains(node);
+                    && (orders.loading().contains(node) || isPartial(copy.status()));
             if (replacesAnother) surplus--;
             copies.add(
                     replacesAnother
@@ -75,6 +75,10 @@ public record ShardHealth(List<WantedCopy> copies, @Nullable PrimaryStatus write
         }
         while (copies.size() <= index.replicas()) copies.add(judgeCopy(index, number, null, orders, nodes));
         return new ShardHealth(copies, writer, orders.goal().loans());
+    }
+
+    private static boolean isPartial(@Nullable CopyStatus status) {
+        return status != null && status.keepsUpInPart();
     }
 
     private static WantedCopy judgeCopy(
@@ -108,6 +112,7 @@ public record ShardHealth(List<WantedCopy> copies, @Nullable PrimaryStatus write
         }
         String reason = null;
         if (status != null && status.failure() != null) reason = status.failure();
+        else if (isPartial(status)) reason = "loading its sources";
         else if (status != null && status.keepsUp() && orders.loading().contains(node)) reason = "warming up";
         else if (status == null || neverLoaded || orders.loading().contains(node)) reason = "loading";
         else if (status.awaitsPublishing()) reason = "refuses searches: may lack acknowledged writes that are overdue";

@@ -1,5 +1,6 @@
 package io.sluice.search.serve;
 
+import io.sluice.index.folder.NotHereYetException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sluice.capacity.Cancellable;
@@ -220,7 +221,7 @@ public final class LocalSearcher implements ShardSearcher {
     }
 
     /** A fetch that waited for a slower node has outlasted its hold, which is no loss if the copy has not moved on. */
-    private SharedView pinnedView(SearchContext task, ShardId shard, CheckpointId checkpoint) {
+    SharedView pinnedView(SearchContext task, ShardId shard, CheckpointId checkpoint) {
         try {
             return held.take(task.lease(), shard, checkpoint);
         } catch (SluiceException expired) {
@@ -229,6 +230,19 @@ public final class LocalSearcher implements ShardSearcher {
             if (current.view().checkpoint().equals(checkpoint)) return new SharedView(current.view());
             current.view().close();
             throw expired;
+        }
+    }
+
+    /** Keeps the copy's current checkpoint for a few seconds, as a search does for its fetch. */
+    void holdCurrent(ShardId shard) {
+        IndexMetadata index = catalog.current().byUuid(shard.indexUuid());
+        LocalCopies.ProvenView current = index == null ? null : copies.acquire(shard);
+        if (index == null || current == null) return;
+        SharedView view = new SharedView(current.view());
+        try {
+            held.hold(null, shard, view, index);
+        } finally {
+            view.release();
         }
     }
 
@@ -356,6 +370,7 @@ public final class LocalSearcher implements ShardSearcher {
                     } catch (IOException | UncheckedIOException | IndexOutOfBoundsException | InternalError e) {
                         throw unreadable(taken, e);
                     } catch (RuntimeException e) {
+                        if (NotHereYetException.isBehind(e)) throw HitBorrower.lacksSources();
                         CorruptIndexException damage = Damage.behind(e);
                         throw damage == null ? e : unreadable(taken, damage);
                     }
@@ -374,6 +389,7 @@ public final class LocalSearcher implements ShardSearcher {
 
     /** Its status sends the search on to another copy. */
     private static SluiceException unreadable(TakenViews taken, Throwable cause) {
+        if (NotHereYetException.isBehind(cause)) return HitBorrower.lacksSources();
         LOG.warn("cannot read {}", taken, cause);
         taken.reportReadFailure(cause);
         return new SluiceException(500, "corrupt_index_exception", "cannot read its files: " + cause);

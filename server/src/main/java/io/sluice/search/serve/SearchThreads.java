@@ -1,5 +1,6 @@
 package io.sluice.search.serve;
 
+import io.sluice.index.folder.Arrival;
 import io.sluice.capacity.LowPriority;
 import io.sluice.load.Caller;
 import io.sluice.load.SearchJobKind;
@@ -178,6 +179,7 @@ public final class SearchThreads implements AutoCloseable {
 
         private void work() {
             LowPriority.forThisThread();
+            Arrival.neverWaitOnThisThread();
             while (awaitsNext()) runNext();
         }
 

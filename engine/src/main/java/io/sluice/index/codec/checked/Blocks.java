@@ -2,7 +2,6 @@ package io.sluice.index.codec.checked;
 
 import java.io.IOException;
 import org.apache.lucene.store.IndexInput;
-import org.apache.lucene.store.MemorySegmentAccessInput;
 import org.apache.lucene.store.RandomAccessInput;
 
 /** A file as blocks that each have a checksum. All inputs of the file share it, so it has no position. */
@@ -23,7 +22,7 @@ abstract sealed class Blocks permits SealedBlocks, NotedBlocks {
 
     /** A mapping has no position, but any other input reads at random by seeking. */
     final void copy(long place, byte[] into, int offset, int count) throws IOException {
-        if (bytes instanceof MemorySegmentAccessInput) {
+        if (ArrivingInput.isMapped(bytes)) {
             bytes.readBytes(place, into, offset, count);
             return;
         }
