@@ -1,5 +1,9 @@
 package io.sluice.sim;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongToIntFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.Objects;
 import io.sluice.id.CheckpointId;
 import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
@@ -43,11 +47,18 @@ final class ModelStorage implements ShardStorage {
 
     private static final String SUPERSEDED = "superseded";
 
+    private static final int STAGED_STRIPES = 40;
+
     private final Folder folder;
     private final BooleanSupplier diskFull;
     private final BiConsumer<CheckpointId, BitSet> onServe;
     private final Map<String, Integer> pins = new HashMap<>();
     private final Set<String> downloading = new HashSet<>();
+    /** The files that were opened early. The model reads each whole, so its end stands for all that searches read. */
+    private final Map<String, byte[]> early = new HashMap<>();
+
+    private @Nullable Runnable onOpenedEarly;
+    private Runnable onLost = () -> {};
     private final Set<String> kept = new HashSet<>();
     private CheckpointId served = CheckpointId.NONE;
     private long servedSeqNo = -1;
@@ -103,19 +114,86 @@ final class ModelStorage implements ShardStorage {
         List<byte[]> contents = new ArrayList<>();
         for (IndexFile file : files) {
             if (!has(file)) throw new NoSuchFileException(file.name());
-            contents.add(folder.files().get(file.name()));
+            contents.add(bytesOf(file));
         }
         return contents;
     }
 
     @Override
     public boolean has(IndexFile file) {
-        byte[] bytes = folder.files().get(file.name());
+        byte[] bytes = bytesOf(file);
         return !closed && bytes != null && describe(file.name(), bytes).equals(file);
+    }
+
+    private byte[] bytesOf(IndexFile file) {
+        return early.getOrDefault(file.name(), folder.files().get(file.name()));
+    }
+
+    void allowPartialCopy(Runnable onOpenedEarly, Runnable onLost) {
+        this.onOpenedEarly = onOpenedEarly;
+        this.onLost = onLost;
+    }
+
+    @Override
+    public boolean isPartial() {
+        return !early.isEmpty();
+    }
+
+    @Override
+    public int endBytes(IndexFile file) {
+        return onOpenedEarly == null ? 0 : (int) file.length();
+    }
+
+    /** Its many stripes keep the copy partial for seconds, since requests are scarce. */
+    @Override
+    public StagedDownload downloadInStages(IndexFile file, byte[] end, LongToIntFunction stripes) {
+        Download whole = download(file, STAGED_STRIPES, i -> Math.min(i, 2));
+        return new StagedDownload() {
+            @Override
+            public List<? extends Stripe> stripes() {
+                return whole.stripes();
+            }
+
+            @Override
+            public boolean openEarly(Demand demand) {
+                early.put(file.name(), end);
+                Objects.requireNonNull(onOpenedEarly).run();
+                var _ = demand.fetch(file.length() - 1, 1);
+                return true;
+            }
+
+            @Override
+            public void patch(long offset, byte[] bytes) {
+                if (bytes[0] != end[(int) offset]) throw new AssertionError("a wrong byte on demand for " + file);
+            }
+
+            @Override
+            public void finish() throws IOException {
+                whole.finish();
+                close();
+                if (!closed && !kept.contains(file.name())) pin(List.of(file), 0);
+            }
+
+            @Override
+            public void fail(IOException cause) throws IOException {
+                close();
+                onLost.run();
+            }
+
+            @Override
+            public void close() throws IOException {
+                early.remove(file.name());
+                whole.close();
+            }
+        };
     }
 
     @Override
     public Download download(IndexFile file, int count) {
+        return download(file, count, _ -> 0);
+    }
+
+    private Download download(IndexFile file, int count, IntUnaryOperator stages) {
         if (!downloading.add(file.name())) throw new AssertionError("two downloads of " + file.name());
         List<ByteArrayOutputStream> received = folder.partial()
                 .compute(
@@ -130,7 +208,7 @@ final class ModelStorage implements ShardStorage {
             public List<Stripe> stripes() {
                 return IntStream.range(0, count)
                         .mapToObj(i ->
-                                stripe(file.length() * i / count, file.length() * (i + 1) / count, received.get(i)))
+                                stripe(file.length() * i / count, file.length() * (i + 1) / count, stages.applyAsInt(i), received.get(i)))
                         .toList();
             }
 
@@ -151,7 +229,7 @@ final class ModelStorage implements ShardStorage {
         };
     }
 
-    private Stripe stripe(long start, long end, ByteArrayOutputStream received) {
+    private Stripe stripe(long start, long end, int stage, ByteArrayOutputStream received) {
         return new Stripe() {
             @Override
             public long position() {
@@ -161,6 +239,11 @@ final class ModelStorage implements ShardStorage {
             @Override
             public long end() {
                 return end;
+            }
+
+            @Override
+            public int stage() {
+                return stage;
             }
 
             @Override
@@ -182,6 +265,7 @@ final class ModelStorage implements ShardStorage {
 
     @Override
     public InputStream read(IndexFile file, long offset, long length) throws IOException {
+        if (early.containsKey(file.name())) throw new AssertionError("an upload of the unfinished " + file);
         if (readsFail) throw new IOException("an I/O error");
         return new ByteArrayInputStream(contents(List.of(file)).getFirst(), (int) offset, (int) length);
     }

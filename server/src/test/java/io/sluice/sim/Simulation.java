@@ -101,6 +101,12 @@ final class Simulation {
         return this;
     }
 
+    /** New copies open before all of a large file is here. */
+    Simulation withPartialCopies(Runnable onOpenedEarly) {
+        nodes.forEach(node -> node.onOpenedEarly = onOpenedEarly);
+        return this;
+    }
+
     private void fillDisk(SimNode node) {
         node.fillDisk(nemesis.duration());
     }

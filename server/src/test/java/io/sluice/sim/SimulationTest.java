@@ -2,6 +2,7 @@ package io.sluice.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.sluice.binary.AtFeatureLevel;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +36,15 @@ final class SimulationTest {
     @AtFeatureLevel(3)
     void theyAlsoHoldOnThePathsForManyShards() {
         requireNoFailure(Math.ceilDiv(COUNT, 5), Simulation::asIfOfManyShards);
+    }
+
+    @Test
+    void theyAlsoHoldWhenCopiesOpenBeforeTheirFilesAreWhole() {
+        AtomicInteger opened = new AtomicInteger();
+        requireNoFailure(
+                Math.ceilDiv(COUNT, 5), seed -> new Simulation(seed).withPartialCopies(opened::incrementAndGet));
+        System.out.println("ZZ " + opened);
+        assertThat(opened).hasValueGreaterThanOrEqualTo((int) (COUNT / 50));
     }
 
     @Test

@@ -111,6 +111,33 @@ final class AnnouncementsTest {
         assertThat(cluster.settle().writers()).hasSize(1).doesNotContain(restarted, writer);
     }
 
+    @Test
+    void aPartialCopyIsSearchedOnceItIsWarmAndIsTheLastChoiceAsWriter() {
+        restartCold();
+        cluster.change(restarted, node -> node.partial = true);
+        assertThat(started()).isZero();
+        warm(5);
+        assertThat(started()).isEqualTo(5);
+        cluster.run(Duration.ofMinutes(5));
+        cluster.kill(writer);
+        assertThat(cluster.settle().writers()).hasSize(1).doesNotContain(restarted, writer);
+    }
+
+    @Test
+    void aPartialCopyReplacesNoWholeOne() {
+        String spare = PlannedCluster.name(4);
+        cluster.start(spare);
+        cluster.change(spare, node -> node.partial = true);
+        cluster.planner.drain(restarted, true);
+        cluster.run(Duration.ofMinutes(2));
+        assertThat(cluster.copiesOn(restarted)).hasSize(5);
+        assertThat(cluster.copiesOn(spare))
+                .isNotEmpty()
+                .allMatch(shard -> cluster.layout().shards().get(shard).loading().contains(spare));
+        cluster.change(spare, node -> node.partial = false);
+        assertThat(cluster.settle().copiesOn(restarted)).isEmpty();
+    }
+
     private void restartCold() {
         cluster.kill(restarted);
         cluster.settle().start(restarted, false);

@@ -61,6 +61,9 @@ public final class FakeReplication {
     /** Its copies keep their checkpoint, but get no newer one. */
     boolean heldBack;
 
+    /** Its copies have what searches read, and are fetching the rest. */
+    boolean partial;
+
     boolean backlog;
     /** Its copies of these shards fetch files again and again, and find them damaged. */
     Predicate<ShardId> damaged = _ -> false;
@@ -104,7 +107,7 @@ public final class FakeReplication {
                 Assignment order = layout.shards().get(shard);
                 if (name.equals(order.primary())) primaries.add(lead(shard, order));
                 else release(shard);
-                copies.add(follow(shard));
+                copies.add(partial ? follow(shard).asPartial() : follow(shard));
                 if (bucket.traits.containsKey(shard)) costs.put(shard, cost(shard, order));
             }
             return new NodeStatus(
@@ -192,9 +195,10 @@ public final class FakeReplication {
             bytesFetched++;
             if (!slow && !damaged.test(shard)) stepsLeft.merge(shard, -1, Integer::sum);
         }
+        if (partial) bytesFetched++;
         boolean loaded = stepsLeft.get(shard) == 0 && !diskFailed;
         boolean serving = loaded && !heldBack;
-        busy |= !serving;
+        busy |= !serving || partial;
         CheckpointId applied = loaded ? new CheckpointId(owner.term(), 1) : CheckpointId.NONE;
         return new CopyStatus(
                 shard,
