@@ -58,6 +58,11 @@ final class SimNode implements Machine {
     private byte[] logLengths = new byte[0];
     private long diskFullUntil;
     boolean foldersFail;
+
+    /** With one, its copies may be partial. */
+    @Nullable
+    Runnable onOpenedEarly;
+
     private long refreshMillis;
     private final Map<ShardId, Long> ownRefreshMillis = new HashMap<>();
     private double requestShare = 30;
@@ -142,9 +147,7 @@ final class SimNode implements Machine {
             if (open.isEmpty()) return;
             ShardId shard = world.pick(open);
             disk.get(shard).files().pollLastEntry();
-            ModelPrimary primary = now.primaries.get(shard);
-            if (primary != null) primary.link().fail(new IOException("a file is damaged"));
-            now.replication.reopen(shard);
+            now.onDamage(shard);
         });
     }
 
@@ -226,8 +229,15 @@ final class SimNode implements Machine {
                     disk.computeIfAbsent(shard, _ -> new ModelStorage.Folder()),
                     () -> world.now() < diskFullUntil,
                     (id, operations) -> promises.onServe(shard, id, operations));
+            if (onOpenedEarly != null) storage.allowPartialCopy(onOpenedEarly, () -> fibers.start(() -> onDamage(shard)));
             storages.put(shard, storage);
             return storage;
+        }
+
+        private void onDamage(ShardId shard) {
+            ModelPrimary primary = primaries.get(shard);
+            if (primary != null) primary.link().fail(new IOException("a file is damaged"));
+            replication.reopen(shard);
         }
 
         @Override

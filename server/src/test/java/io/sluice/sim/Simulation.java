@@ -31,6 +31,8 @@ final class Simulation {
     private static final long CLEANUP_MILLIS = 150_000;
     private static final long HEALTHY_LAG_MILLIS = 3_000;
 
+    private static final List<Long> PART_BYTES = List.of(200L, 1L << 20);
+
     private final World world;
     private final SimBucket bucket = new SimBucket();
     private final List<SimNode> nodes = new ArrayList<>();
@@ -43,15 +45,15 @@ final class Simulation {
     private final Nemesis<SimNode> nemesis;
 
     Simulation(long seed) {
-        this(seed, 0, Passes.USUAL);
+        this(seed, 0, Passes.USUAL, PART_BYTES);
     }
 
     /** Two of its shards on a node count as many, so that they rest, and are taken over in turns. */
     static Simulation asIfOfManyShards(long seed) {
-        return new Simulation(seed, 2, new Passes(150));
+        return new Simulation(seed, 2, new Passes(150), PART_BYTES);
     }
 
-    private Simulation(long seed, int moreShards, Passes passes) {
+    private Simulation(long seed, int moreShards, Passes passes, List<Long> partBytes) {
         world = new World(seed);
         shards = IntStream.range(0, moreShards + world.random().nextInt(1, 4))
                 .mapToObj(number -> new ShardId("index", number))
@@ -62,7 +64,7 @@ final class Simulation {
                 world.pick(List.of(250L, 1_000L, 1_000L)),
                 world.pick(List.of(1_000L, 2_000L, 5_000L)),
                 world.pick(List.of(8L, 60L, 1L << 20)),
-                world.pick(List.of(200L, 1L << 20)),
+                world.pick(partBytes),
                 world.pick(List.of(512L, 2_048L, 1L << 20)),
                 passes);
         promises.limitLogsTo(settings.logBytes() + ModelPrimary.RECORD_BYTES);
@@ -102,9 +104,10 @@ final class Simulation {
     }
 
     /** New copies open before all of a large file is here. */
-    Simulation withPartialCopies(Runnable onOpenedEarly) {
-        nodes.forEach(node -> node.onOpenedEarly = onOpenedEarly);
-        return this;
+    static Simulation ofPartialCopies(long seed, Runnable onOpenedEarly) {
+        Simulation simulation = new Simulation(seed, 0, Passes.USUAL, List.of(16L, 40L));
+        simulation.nodes.forEach(node -> node.onOpenedEarly = onOpenedEarly);
+        return simulation;
     }
 
     private void fillDisk(SimNode node) {

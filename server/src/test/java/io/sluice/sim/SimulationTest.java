@@ -42,8 +42,7 @@ final class SimulationTest {
     void theyAlsoHoldWhenCopiesOpenBeforeTheirFilesAreWhole() {
         AtomicInteger opened = new AtomicInteger();
         requireNoFailure(
-                Math.ceilDiv(COUNT, 5), seed -> new Simulation(seed).withPartialCopies(opened::incrementAndGet));
-        System.out.println("ZZ " + opened);
+                Math.ceilDiv(COUNT, 5), seed -> Simulation.ofPartialCopies(seed, opened::incrementAndGet));
         assertThat(opened).hasValueGreaterThanOrEqualTo((int) (COUNT / 50));
     }
 
