@@ -1,12 +1,11 @@
 package io.sluice.replication;
 
 import static io.sluice.Waiting.eventually;
-import io.sluice.launch.TestCluster;
-import io.sluice.launch.TestCluster.Response;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.launch.TestCluster;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;

@@ -1,10 +1,10 @@
 package io.sluice.cluster;
 
-import io.sluice.schema.Tag;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.load.NodeLoad;
 import io.sluice.schema.PlusOne;
+import io.sluice.schema.Tag;
 import io.sluice.shard.Freshness;
 import java.util.List;
 import java.util.Set;
@@ -145,12 +145,36 @@ public record NodeStatus(
                 long bytesFetched,
                 long progress,
                 @Nullable String failure) {
-            this(shard, applied, latest, following, lagMillis, proofAgeMillis, sizeBytes, bytesBehind, bytesFetched, progress, failure, false);
+            this(
+                    shard,
+                    applied,
+                    latest,
+                    following,
+                    lagMillis,
+                    proofAgeMillis,
+                    sizeBytes,
+                    bytesBehind,
+                    bytesFetched,
+                    progress,
+                    failure,
+                    false);
         }
 
         /** As it shows while it is partial. */
         public CopyStatus asPartial() {
-            return new CopyStatus(shard, CheckpointId.NONE, latest, false, lagMillis, NO_PROOF, sizeBytes, bytesBehind, bytesFetched, progress, failure, keepsUp());
+            return new CopyStatus(
+                    shard,
+                    CheckpointId.NONE,
+                    latest,
+                    false,
+                    lagMillis,
+                    NO_PROOF,
+                    sizeBytes,
+                    bytesBehind,
+                    bytesFetched,
+                    progress,
+                    failure,
+                    keepsUp());
         }
 
         /** False while it refuses searches. */

@@ -1,7 +1,5 @@
 package io.sluice.shard;
 
-import java.util.function.LongToIntFunction;
-import java.util.concurrent.CompletableFuture;
 import io.sluice.id.CheckpointId;
 import io.sluice.load.DiskReserve;
 import java.io.Closeable;
@@ -9,6 +7,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

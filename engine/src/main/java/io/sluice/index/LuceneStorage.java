@@ -1,6 +1,5 @@
 package io.sluice.index;
 
-import java.util.function.LongToIntFunction;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.id.CheckpointId;
 import io.sluice.index.folder.DiskHeadroom;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongToIntFunction;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.IndexFileNames;
 import org.apache.lucene.index.IndexReader;

@@ -1,6 +1,5 @@
 package io.sluice.node;
 
-import java.util.HashSet;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
@@ -12,6 +11,7 @@ import io.sluice.runtime.Fibers;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -29,7 +29,11 @@ final class WarmthReporter {
     List<ShardId> coldAmong(List<CopyStatus> copies) {
         return List.copyOf(slowStart.observe(
                 copies.stream()
-                        .map(copy -> new OwnCopy(copy.shard(), copy.keepsUp() || copy.keepsUpInPart(), serviceOf(copy), copy.sizeBytes()))
+                        .map(copy -> new OwnCopy(
+                                copy.shard(),
+                                copy.keepsUp() || copy.keepsUpInPart(),
+                                serviceOf(copy),
+                                copy.sizeBytes()))
                         .toList(),
                 clock.millis()));
     }

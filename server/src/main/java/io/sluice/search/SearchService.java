@@ -1,6 +1,5 @@
 package io.sluice.search;
 
-import io.sluice.search.serve.PartialCopies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -28,6 +27,7 @@ import io.sluice.search.message.NodeQuery;
 import io.sluice.search.message.SearchBodies;
 import io.sluice.search.serve.CallAccounting;
 import io.sluice.search.serve.LocalSearcher;
+import io.sluice.search.serve.PartialCopies;
 import io.sluice.search.serve.SearchThreads;
 import io.sluice.search.view.FixedViews;
 import io.sluice.search.view.OrphanedLeases;
@@ -82,7 +82,8 @@ public final class SearchService implements AutoCloseable {
         this.bodies = new SearchBodies(memory);
         this.accounting = new CallAccounting(load, new SearchCounts(), new CostRanking());
         this.local = new LocalSearcher(copies, catalog, schemas, threads, accounting, memory, meters);
-        this.callReceiver = new CallReceiver(new PartialCopies(local, copies, cluster, transport, bodies, meters), load);
+        this.callReceiver =
+                new CallReceiver(new PartialCopies(local, copies, cluster, transport, bodies, meters), load);
         this.peers =
                 new Peers(cluster, transport, callReceiver, this::afterOneTick, System::nanoTime, Clock.SYSTEM, meters);
         CopyChooser chooser = new CopyChooser(

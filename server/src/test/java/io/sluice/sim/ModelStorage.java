@@ -1,9 +1,5 @@
 package io.sluice.sim;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongToIntFunction;
-import java.util.function.IntUnaryOperator;
-import java.util.Objects;
 import io.sluice.id.CheckpointId;
 import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
@@ -20,14 +16,18 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** A shard's disk and reader in the model, where a file is a list of operation ids. */
 final class ModelStorage implements ShardStorage {
@@ -207,8 +207,11 @@ final class ModelStorage implements ShardStorage {
             @Override
             public List<Stripe> stripes() {
                 return IntStream.range(0, count)
-                        .mapToObj(i ->
-                                stripe(file.length() * i / count, file.length() * (i + 1) / count, stages.applyAsInt(i), received.get(i)))
+                        .mapToObj(i -> stripe(
+                                file.length() * i / count,
+                                file.length() * (i + 1) / count,
+                                stages.applyAsInt(i),
+                                received.get(i)))
                         .toList();
             }
 

@@ -229,7 +229,8 @@ final class SimNode implements Machine {
                     disk.computeIfAbsent(shard, _ -> new ModelStorage.Folder()),
                     () -> world.now() < diskFullUntil,
                     (id, operations) -> promises.onServe(shard, id, operations));
-            if (onOpenedEarly != null) storage.allowPartialCopy(onOpenedEarly, () -> fibers.start(() -> onDamage(shard)));
+            if (onOpenedEarly != null)
+                storage.allowPartialCopy(onOpenedEarly, () -> fibers.start(() -> onDamage(shard)));
             storages.put(shard, storage);
             return storage;
         }

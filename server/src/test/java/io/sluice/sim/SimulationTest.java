@@ -2,10 +2,10 @@ package io.sluice.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.sluice.binary.AtFeatureLevel;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -41,8 +41,7 @@ final class SimulationTest {
     @Test
     void theyAlsoHoldWhenCopiesOpenBeforeTheirFilesAreWhole() {
         AtomicInteger opened = new AtomicInteger();
-        requireNoFailure(
-                Math.ceilDiv(COUNT, 5), seed -> Simulation.ofPartialCopies(seed, opened::incrementAndGet));
+        requireNoFailure(Math.ceilDiv(COUNT, 5), seed -> Simulation.ofPartialCopies(seed, opened::incrementAndGet));
         assertThat(opened).hasValueGreaterThanOrEqualTo((int) (COUNT / 50));
     }
 

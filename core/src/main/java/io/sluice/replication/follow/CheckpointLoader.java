@@ -1,8 +1,8 @@
 package io.sluice.replication.follow;
 
-import io.sluice.blob.Requests;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
 import io.sluice.blob.StoreHealth;
 import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
@@ -108,15 +108,17 @@ final class CheckpointLoader {
         return downloader.bytesFetched() + backfill.bytesFetched();
     }
 
-
     /** It grows while files are checked or fetched, and while a fetch waits its turn behind others that are moving. */
     long progress() {
-        return storage.bytesChecked() + downloader.bytesFetched() + movedWhileFetching.getAsLong() + backfill.progress();
+        return storage.bytesChecked()
+                + downloader.bytesFetched()
+                + movedWhileFetching.getAsLong()
+                + backfill.progress();
     }
 
     long bytesBehind() {
         return Math.max(0, fetchedWhenDone - downloader.bytesFetched())
-+ (fetchedWhenDone == 0 ? backfill.bytesLacking() : 0);
+                + (fetchedWhenDone == 0 ? backfill.bytesLacking() : 0);
     }
 
     /** The pointer's slice has been added. */

@@ -1,6 +1,5 @@
 package io.sluice.replication.follow;
 
-import java.util.function.IntPredicate;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Requests;
 import io.sluice.format.StoredFile;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 

@@ -159,11 +159,16 @@ public final class Follower {
     }
 
     public List<NodeStatus.CopyStatus> status() {
-        return copies.values().stream().filter(Copy::isOpen).map(Follower::statusOf).toList();
+        return copies.values().stream()
+                .filter(Copy::isOpen)
+                .map(Follower::statusOf)
+                .toList();
     }
 
     private static NodeStatus.CopyStatus statusOf(Copy copy) {
-        return copy.freshness() != null && copy.storage().isPartial() ? copy.status().asPartial() : copy.status();
+        return copy.freshness() != null && copy.storage().isPartial()
+                ? copy.status().asPartial()
+                : copy.status();
     }
 
     /** This node's own writer has stored a head. That write proves as much as a read would. */

@@ -133,7 +133,8 @@ final class AnnouncementsTest {
         assertThat(cluster.copiesOn(restarted)).hasSize(5);
         assertThat(cluster.copiesOn(spare))
                 .isNotEmpty()
-                .allMatch(shard -> cluster.layout().shards().get(shard).loading().contains(spare));
+                .allMatch(
+                        shard -> cluster.layout().shards().get(shard).loading().contains(spare));
         cluster.change(spare, node -> node.partial = false);
         assertThat(cluster.settle().copiesOn(restarted)).isEmpty();
     }

@@ -1,8 +1,7 @@
 package io.sluice.index.folder;
 
-import java.util.concurrent.CancellationException;
-import io.sluice.runtime.SafetyTimes;
 import io.sluice.index.codec.checked.ArrivingInput;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;

@@ -1,10 +1,7 @@
 package io.sluice.index.folder;
 
-import io.sluice.index.codec.PartPlace;
-import java.util.function.LongToIntFunction;
-import java.util.function.Consumer;
-import java.util.Objects;
 import io.sluice.binary.CorruptDataException;
+import io.sluice.index.codec.PartPlace;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
 import java.io.IOException;
@@ -15,9 +12,12 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongToIntFunction;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +57,7 @@ public final class FileIntake {
         this.folder = folder;
     }
 
-    /** @param onLost hears of a file that is in use and will not become whole */
+    /** The listener hears of a file that is in use and will not become whole. */
     public void allowOpeningEarly(Consumer<IOException> onLost) {
         this.onLost = onLost;
     }

@@ -1,8 +1,6 @@
 package io.sluice.index.folder;
 
 import io.sluice.index.codec.checked.ArrivingInput;
-import org.apache.lucene.store.Directory;
-import org.jspecify.annotations.Nullable;
 import io.sluice.index.codec.checked.ResidentMemory;
 import io.sluice.shard.IndexFile;
 import java.io.IOException;
@@ -24,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.MMapDirectory;
@@ -32,6 +31,7 @@ import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.store.ReadAdvice;
 import org.apache.lucene.store.ReadOnceHint;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

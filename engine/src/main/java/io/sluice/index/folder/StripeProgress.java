@@ -54,7 +54,8 @@ final class StripeProgress {
     }
 
     /** Takes up what the disk holds. Nothing here is trusted, since the checksum covers the bytes as they are now. */
-    static List<StripeProgress> load(Path path, FileChannel channel, IndexFile file, List<FileRange> ranges, IntConsumer onRead)
+    static List<StripeProgress> load(
+            Path path, FileChannel channel, IndexFile file, List<FileRange> ranges, IntConsumer onRead)
             throws IOException {
         Path recordPath = recordOf(path);
         boolean hasHoles = Files.exists(recordPath);
@@ -68,8 +69,8 @@ final class StripeProgress {
         for (FileRange range : ranges) {
             long reached = record == null ? size : Math.min(size, record.getLong());
             long position = Math.clamp(reached, range.start(), range.end());
-            stripes.add(
-                    new StripeProgress(range, position, WholeFile.checksumOf(channel, range.start(), position, onRead)));
+            stripes.add(new StripeProgress(
+                    range, position, WholeFile.checksumOf(channel, range.start(), position, onRead)));
         }
         return stripes;
     }

@@ -1,6 +1,5 @@
 package io.sluice.index.folder;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.index.codec.BodyChecksum;
 import io.sluice.shard.IndexFile;
 import java.io.EOFException;
@@ -18,6 +17,7 @@ import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.NIOFSDirectory;
 import org.apache.lucene.store.NoLockFactory;
+import org.jspecify.annotations.Nullable;
 
 /** A local file that has the bytes its {@link IndexFile} describes, or gets them as they are read, and what the audit still owes it. */
 public final class WholeFile {

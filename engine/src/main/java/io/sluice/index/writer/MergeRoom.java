@@ -1,8 +1,8 @@
 package io.sluice.index.writer;
 
-import io.sluice.index.folder.SegmentFiles;
 import io.sluice.error.SluiceException;
 import io.sluice.index.folder.DiskRoom;
+import io.sluice.index.folder.SegmentFiles;
 import io.sluice.index.folder.ShardFolder;
 import io.sluice.load.DiskReserve;
 import java.io.IOException;

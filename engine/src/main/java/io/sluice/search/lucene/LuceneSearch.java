@@ -1,10 +1,10 @@
 package io.sluice.search.lucene;
 
-import io.sluice.index.reader.CheckpointReader;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.binary.Encoder;
 import io.sluice.index.document.Families;
 import io.sluice.index.document.StoredDocuments;
+import io.sluice.index.reader.CheckpointReader;
 import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.query.limit.OpenClauses;

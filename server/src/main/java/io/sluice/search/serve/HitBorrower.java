@@ -1,7 +1,5 @@
 package io.sluice.search.serve;
 
-import io.sluice.index.document.StoredDocuments;
-import java.util.Objects;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sluice.binary.Decoder;
@@ -12,10 +10,11 @@ import io.sluice.cluster.Layout;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.index.LocalCopies;
+import io.sluice.index.document.StoredDocuments;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.message.NodeFetch;
-import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.SearchBodies;
+import io.sluice.search.message.ShardRef;
 import io.sluice.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -110,8 +110,8 @@ final class HitBorrower {
         nodes.removeIf(node -> node.equals(cluster.localNode())
                 || !layout.isAlive(node)
                 || placed.stream()
-                        .anyMatch(shard ->
-                                !shard.copies().contains(node) || shard.loading().contains(node)));
+                        .anyMatch(shard -> !shard.copies().contains(node)
+                                || shard.loading().contains(node)));
         Collections.shuffle(nodes);
         nodes.sort(Comparator.comparing(layout::isSearchOnly)
                 .thenComparing(node -> node.equals(placed.getFirst().primary())));
@@ -171,10 +171,12 @@ final class HitBorrower {
                     .map(hit -> CompletableFuture.runAsync(() -> bringSource(hit), Thread::startVirtualThread))
                     .toArray(CompletableFuture<?>[]::new));
             var _ = here.whenComplete((_, _) -> onDemand.release());
-            var _ = here.copy().orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).whenComplete((_, failure) -> {
-                if (failure != null) hits.completeExceptionally(lacksSources());
-                else Cancellable.forward(local.fetch(fetch), hits);
-            });
+            var _ = here.copy()
+                    .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .whenComplete((_, failure) -> {
+                        if (failure != null) hits.completeExceptionally(lacksSources());
+                        else Cancellable.forward(local.fetch(fetch), hits);
+                    });
         }
 
         /** A search's own thread would not wait for it. */
@@ -184,7 +186,9 @@ final class HitBorrower {
                     .findFirst()
                     .orElseThrow();
             SharedView view = local.pinnedView(
-                    fetch.task(), shard.id(), Objects.requireNonNull(shard.pin()).checkpoint());
+                    fetch.task(),
+                    shard.id(),
+                    Objects.requireNonNull(shard.pin()).checkpoint());
             try {
                 new StoredDocuments(view.view().reader()).whole(hit.doc());
             } catch (IOException e) {

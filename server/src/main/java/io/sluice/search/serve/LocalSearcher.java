@@ -1,6 +1,5 @@
 package io.sluice.search.serve;
 
-import io.sluice.index.folder.NotHereYetException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sluice.capacity.Cancellable;
@@ -13,6 +12,7 @@ import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
 import io.sluice.index.ShardView;
 import io.sluice.index.folder.Damage;
+import io.sluice.index.folder.NotHereYetException;
 import io.sluice.load.SearchJobKind;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryLedger;

@@ -1,7 +1,7 @@
 package io.sluice.search.serve;
 
-import io.sluice.index.folder.Arrival;
 import io.sluice.capacity.LowPriority;
+import io.sluice.index.folder.Arrival;
 import io.sluice.load.Caller;
 import io.sluice.load.SearchJobKind;
 import io.sluice.load.SearchScheduler;

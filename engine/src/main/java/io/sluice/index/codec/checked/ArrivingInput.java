@@ -37,7 +37,8 @@ public final class ArrivingInput extends IndexInput implements RandomAccessInput
 
     /** Whether several threads may read that input at random together. */
     static boolean isMapped(RandomAccessInput input) {
-        return (input instanceof ArrivingInput arriving ? arriving.atRandom : input) instanceof MemorySegmentAccessInput;
+        return (input instanceof ArrivingInput arriving ? arriving.atRandom : input)
+                instanceof MemorySegmentAccessInput;
     }
 
     private void require(long at, int count) throws IOException {
