@@ -165,15 +165,23 @@ final class Packed {
         int found = positions[size - 1] <= lastOfRun ? size - 1 : Arrays.binarySearch(positions, from, size, lastOfRun);
         int to = found >= 0 ? found + 1 : ~found;
         int last = positions[to - 1];
-        int codesALine = LINE_BYTES * Byte.SIZE / bits;
-        int lines = (last - positions[from]) / codesALine;
+        int lines = (last - positions[from]) * bits / (LINE_BYTES * Byte.SIZE);
         if (lines > (to - from) * MAX_LINES_PER_READ || lines * MAX_READS_PER_LINE < to - from) return to;
         long seen = 0;
-        for (int position = positions[from]; position <= last; position += codesALine)
-            seen ^= Block.MEMORY.get(Block.LONG, addressOf(position));
+        for (int first = positions[from]; first <= last; first = (first | (PAGE_SIZE - 1)) + 1)
+            seen ^= fetchLines(
+                    addressOf(first),
+                    (Math.min(last, first | (PAGE_SIZE - 1)) - first) * bits / (LINE_BYTES * Byte.SIZE) + 1);
         Reference.reachabilityFence(this);
         DocLanes.use(seen);
         return to;
+    }
+
+    private static long fetchLines(long address, int lines) {
+        long seen = 0;
+        for (int line = 0; line < lines; line++)
+            seen ^= Block.MEMORY.get(Block.LONG, address + (long) LINE_BYTES * line);
+        return seen;
     }
 
     /** The last window may reach past the last code. */
@@ -223,19 +231,26 @@ final class Packed {
     }
 
     void gather(int[] positions, int size, long[] codes) {
-        boolean scattered = areScattered(positions, size);
+        if (areScattered(positions, size)) {
+            gatherScattered(positions, 0, size, codes);
+            return;
+        }
         for (int from = 0, to; from < size; from = to) {
-            to = scattered ? size : fetchRun(positions, from, size);
-            gather(positions, from, to, codes, from);
+            to = fetchRun(positions, from, size);
+            gatherFetched(positions, from, to, codes, 0);
         }
     }
 
+    /** Each code goes so far before its position's place. */
+    private void gatherFetched(int[] positions, int from, int to, long[] codes, int back) {
+        for (int i = from; i < to; i++) codes[i - back] = get(positions[i]);
+    }
+
     /** Work that waits for a read takes the processor's room for further reads, so the reads have a loop of their own. */
-    private void gather(int[] positions, int from, int to, long[] codes, int at) {
-        for (int i = from; i < to; i++) codes[at + i - from] = Block.MEMORY.get(Block.LONG, addressOf(positions[i]));
+    private void gatherScattered(int[] positions, int from, int to, long[] codes) {
+        for (int i = from; i < to; i++) codes[i - from] = Block.MEMORY.get(Block.LONG, addressOf(positions[i]));
         Reference.reachabilityFence(this);
-        for (int i = from; i < to; i++)
-            codes[at + i - from] = (codes[at + i - from] >>> ((positions[i] * bits) & 7)) & mask;
+        for (int i = from; i < to; i++) codes[i - from] = (codes[i - from] >>> ((positions[i] * bits) & 7)) & mask;
     }
 
     /** Adds one to the count of each position's code. */
@@ -265,7 +280,8 @@ final class Packed {
         for (int from = 0, fetched = 0; from < size; from += CODES_AT_ONCE) {
             int to = Math.min(size, from + CODES_AT_ONCE);
             while (!scattered && fetched < to) fetched = fetchRun(positions, fetched, size);
-            gather(positions, from, to, codes, 0);
+            if (scattered) gatherScattered(positions, from, to, codes);
+            else gatherFetched(positions, from, to, codes, from);
             for (int first = 0; first < to - from; first += Long.SIZE) {
                 long word = 0;
                 for (int i = Math.min(to - from, first + Long.SIZE) - 1; i >= first; i--)
