@@ -43,9 +43,9 @@ final class Cardinality implements Aggregation {
     }
 
     @Override
-    public Binding bind(Scope scope) {
+    public Binding bind(Scope scope) throws IOException {
         Column column = source.column(scope);
-        SegmentColumns.Keywords inMemory = column instanceof KeywordColumn keywords ? keywords.packed(scope) : null;
+        SegmentColumns.Keywords inMemory = column instanceof KeywordColumn keywords ? keywords.packedIfFew(scope) : null;
         return segment -> new Values(column, inMemory, segment);
     }
 

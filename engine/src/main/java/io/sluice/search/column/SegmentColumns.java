@@ -19,6 +19,9 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.apache.lucene.index.DocValuesType;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.LeafReader;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,9 @@ public final class SegmentColumns {
     private static final long BYTES_PER_NUMBER = 4;
 
     private static final long BYTES_PER_DOC_OF_TERMS = 8;
+
+    private static final int SHARDS_IN_A_DICTIONARY = 8;
+    private static final int USUAL_BYTES_PER_TERM = 64;
 
     /** A column is taken back to an older view only for a search that reads one value in so many of it at once. */
     private static final int DOCS_PER_READ_TO_GO_BACK = 4_096;
@@ -142,6 +148,17 @@ public final class SegmentColumns {
         ColumnKey key = new ColumnKey(null, index, field);
         keywordsInUse.note(key);
         return new Keywords(index, field, cache.dictionary(key));
+    }
+
+    /**
+     * Whether a node's shards together are unlikely to overflow the field's dictionary, if each is like this one. An overflow costs every
+     * facet its wide rows for a while, so a search that may well name a field of unique values asks this first.
+     */
+    public boolean hasFewKeywords(IndexReader shard, String field) throws IOException {
+        long terms = 0;
+        for (LeafReaderContext segment : shard.leaves())
+            terms += DocValues.getSortedSet(segment.reader(), field).getValueCount();
+        return terms <= maxColumnBytes / SHARDS_IN_A_DICTIONARY / USUAL_BYTES_PER_TERM;
     }
 
     /** One field of keywords, for one search. */

@@ -97,6 +97,17 @@ final class SegmentColumnsTest {
     }
 
     @Test
+    void aFieldOfManyTermsIsKnownBeforeItCanOverflowItsDictionary() throws IOException {
+        SegmentColumns small = new SegmentColumns(new MemoryLedger(1 << 19), _ -> {}, waiting::add);
+        addSegment(DOCS);
+        try (ShardView view = shard.acquire()) {
+            assertThat(small.hasFewKeywords(view.reader(), "color")).isTrue();
+            assertThat(small.hasFewKeywords(view.reader(), "brand")).isFalse();
+            assertThat(columns.hasFewKeywords(view.reader(), "brand")).isTrue();
+        }
+    }
+
+    @Test
     void aMergedSegmentIsPackedBeforeItsFirstSearch() throws IOException {
         addSegment(DOCS);
         try (ShardView view = shard.acquire()) {
