@@ -53,6 +53,16 @@ A feature is scored for all of a shard's hits at once, by the [batch scorers](sc
 
 On two shards of 200,000 listings and a busy machine, the first version added 0.9 to 1.5 ms for each shard. Scoring constant features from held postings, and compiling those of numbers only once, made that 0.8.
 
+**The target is missed.** These are of `bench/learned-ranking.py`, on one node with six shards of 100,000 listings in 30 segments. That is about a node's part of 400 shards on 75, but the shards are far smaller. The machine's load average was 45 to 77. All 5,770 scores that were compared equal XGBoost's.
+
+| ms of CPU | | | |
+|---|---|---|---|
+| A search without the model | 1.92 | 1.56 | 1.53 |
+| With it, over 41 hits a shard | 5.31 | 4.90 | 4.59 |
+| Added for each shard | 0.57 | 0.56 | 0.51 |
+
+No one part stands in the way. Of the search with the model, features of words are 13%, features of numbers 9%, building their scorers 7%, the trees 7%, and compiling the features 3%. A shard opens 30 features in each of its segments, for about eight hits there. Rescoring in a round of its own would score 25 hits in place of 41, but open as much.
+
 ## Storage
 
 | Option | Why, or why not |

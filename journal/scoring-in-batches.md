@@ -39,7 +39,7 @@ A search with a script, or with two functions that vary, now scans in place of `
 
 ## The other changes
 
-- **`cardinality`** reads the ids of the packed keywords, and the dictionary keeps each id's hash. That is 8 bytes more for each term.
+- **`cardinality`** reads the ids of the packed keywords, and the dictionary keeps each id's hash. That is 8 bytes more for each term. A field with so many terms that eight such shards could overflow the dictionary is read from the files, as before: an overflow costs every facet its wide rows. With a heap of 3 GB that is up to about 400,000 terms a shard.
 - **A collapsed search** ranks four pages of matches as any other does, and reads only their groups. If they do not fill the page, it tries 32 pages, and then every match.
 - **`DistanceQuery`** has Lucene's arithmetic and no grid. It checks doc values when there are few candidates. A sort by distance reads a packed column.
 - **`rescore`** uses the same scorers as the first query.
@@ -75,7 +75,7 @@ These are seven kinds of the heavy mix, amid updates, with 80 s of warm-up, whic
 
 The first script needs three reads of about 1 ns, two divisions of a lane, and a logarithm of about 4 ns: 8 ns on an idle core, and about twice that on this busy machine. It takes 51.
 
-- Reading the columns was 44% of it. A node inlines only nine calls deep, and one read outside the heap is that deep by itself. With `-XX:MaxInlineLevel=15` the script took 15.6, 15.2 and 14.1 ms against 20.3, 20.4 and 19.8.
+- Reading the columns was 44% of it. A node then inlined only nine calls deep, and one read outside the heap is that deep by itself. With 15, which is now the default, the script took 15.6, 15.2 and 14.1 ms against 20.3, 20.4 and 19.8.
 - Logarithms and exponentials are a sixth to a third. A table by code would serve a field with few values, such as a rating.
 
 Neither would bring the mix to a sixth. A sixth of OpenSearch's `script_score` is 1.9 ms, and a `ranked_category`, which ranks a few hundred matches, costs 1.4 to 2.1 ms under these updates. HTTP, parsing, the fetch and the updates' own work are most of that.

@@ -45,7 +45,8 @@ final class Cardinality implements Aggregation {
     @Override
     public Binding bind(Scope scope) throws IOException {
         Column column = source.column(scope);
-        SegmentColumns.Keywords inMemory = column instanceof KeywordColumn keywords ? keywords.packedIfFew(scope) : null;
+        SegmentColumns.Keywords inMemory =
+                column instanceof KeywordColumn keywords ? keywords.packedIfFew(scope) : null;
         return segment -> new Values(column, inMemory, segment);
     }
 

@@ -59,7 +59,9 @@ record KeywordColumn(@Nullable MappedField field, @Nullable String missing, Scop
 
     /** Null also if it has very many terms. */
     SegmentColumns.@Nullable Keywords packedIfFew(Scope scope) throws IOException {
-        return field != null && scope.columns().hasFewKeywords(scope.searcher().getIndexReader(), field.name()) ? packed(scope) : null;
+        return field != null && scope.columns().hasFewKeywords(scope.searcher().getIndexReader(), field.name())
+                ? packed(scope)
+                : null;
     }
 
     /** One segment's terms by their numbers in it. The {@code missing} term comes after the real ones. */
