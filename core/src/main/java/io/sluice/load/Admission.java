@@ -70,6 +70,11 @@ public final class Admission {
         return rate.isOver(times / (1 - absentShare));
     }
 
+    /** About how many searches have entered at this node, or been refused. */
+    public long arrived() {
+        return arrivals.total();
+    }
+
     public static SluiceException refusal() {
         return SluiceException.rejected("too busy: more searches come than can be answered in good time");
     }

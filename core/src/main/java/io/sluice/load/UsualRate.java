@@ -12,6 +12,7 @@ final class UsualRate {
     private final double recentNanos;
     private volatile long countedAt;
     private volatile double times;
+    private volatile long total;
     private double recent;
     private double usualEvents;
     private double usualNanos;
@@ -31,14 +32,20 @@ final class UsualRate {
         double elapsed = (double) (now - countedAt);
         if (elapsed < PERIOD_NANOS) return;
         countedAt = now;
-        double count = (double) events.sumThenReset();
-        recent += (1 - Math.exp(-elapsed / recentNanos)) * (count / elapsed - recent);
+        long count = events.sumThenReset();
+        total += count;
+        recent += (1 - Math.exp(-elapsed / recentNanos)) * ((double) count / elapsed - recent);
         if (calm) {
             double kept = Math.exp(-elapsed / USUAL_NANOS);
-            usualEvents = usualEvents * kept + count;
+            usualEvents = usualEvents * kept + (double) count;
             usualNanos = usualNanos * kept + elapsed;
         }
         times = recent * (usualNanos + 1) / (usualEvents + 1);
+    }
+
+    /** Until the end of the last period. */
+    long total() {
+        return total;
     }
 
     boolean isOver(double timesTheUsual) {

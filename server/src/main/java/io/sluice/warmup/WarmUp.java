@@ -5,6 +5,7 @@ import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterView;
 import io.sluice.error.Failures;
 import io.sluice.id.ShardId;
+import io.sluice.load.Admission;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.rest.Route;
 import io.sluice.search.SearchService;
@@ -65,7 +66,7 @@ public final class WarmUp {
     public record Plan(
             Path folder, Path searches, int rounds, boolean usesTls, boolean catchUpFirst, boolean hasCoresToSpare) {}
 
-    private record Attached(List<Route> routes, CatalogService catalog, SearchSampleCalls calls) {}
+    private record Attached(List<Route> routes, CatalogService catalog, SearchSampleCalls calls, Admission admission) {}
 
     private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
     private final CompletableFuture<Attached> attached = new CompletableFuture<>();
@@ -136,7 +137,8 @@ public final class WarmUp {
         attached.complete(new Attached(
                 routes.stream().filter(route -> route.name().equals("search")).toList(),
                 catalog,
-                new SearchSampleCalls(searchSample, transport, cluster)));
+                new SearchSampleCalls(searchSample, transport, cluster),
+                searches.admission()));
     }
 
     /** Whether clients had better wait. Ask once the node is otherwise ready, since a no is final. It does not block. */
@@ -170,15 +172,16 @@ public final class WarmUp {
             Set<ShardId> due = slowStart.awaitDue(restEndMillis - uptimeMillis());
             if (!due.isEmpty()) warm(due, node);
             rehearseWritesIfRested();
-            drillOnceSearched();
+            drillOnceSearched(node);
             if (uptimeMillis() - savedAtMillis < SAVE_EVERY_MILLIS) continue;
             savedAtMillis = uptimeMillis();
             save(node);
         }
     }
 
-    private void drillOnceSearched() {
-        if (drilled || searchSample.answered() < SEARCHES_BEFORE_A_DRILL) return;
+    /** By the searches that enter here, since a writer has as many clients as a replica and answers hardly any. */
+    private void drillOnceSearched(Attached node) {
+        if (drilled || node.admission().arrived() < SEARCHES_BEFORE_A_DRILL) return;
         drilled = true;
         Thread.ofPlatform().name("warm-up-drill").daemon().start(() -> {
             try {
