@@ -1,6 +1,6 @@
 # What a sale day still misses
 
-Overload and a lost zone miss [their targets](../docs/performance.md#a-sale-day). We have built three remedies, and kept none. **Every figure here is one run.**
+Overload and a lost zone missed [their targets](../docs/performance.md#a-sale-day). We built three remedies, and kept none. [One rule](admission.md) came after them. **Every figure here is one run.**
 
 ## Measuring an overload
 

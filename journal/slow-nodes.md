@@ -72,7 +72,7 @@ Adding an overdue ping's age to a node's expected wait gained nothing at 12 node
 
 ## A lost zone
 
-**This is still a miss.** We had the last two nodes of a group leave `/_ready` once their round trips took 10 ms, so that others would read requests and gather ([the patch](patches/relieving-last-copies.patch)).
+**This is still a miss.** We had the last two nodes of a group leave `/_ready` once their round trips took 10 ms, so that others would read requests and gather. [It has since been built](last-copies-and-moves.md).
 
 | Whole-catalog searches answered | Without that relief | With it |
 |---|---|---|

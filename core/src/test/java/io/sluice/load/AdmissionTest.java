@@ -16,8 +16,9 @@ import org.junit.jupiter.api.Test;
 /** One node's view of 75 groups with a shard each. */
 class AdmissionTest {
     private static final long MILLI = 1_000_000;
-    private static final List<ShardId> ALL =
-            IntStream.range(0, 75).mapToObj(number -> new ShardId("items", number)).toList();
+    private static final List<ShardId> ALL = IntStream.range(0, 75)
+            .mapToObj(number -> new ShardId("items", number))
+            .toList();
     private static final List<ShardId> FIRST = ALL.subList(0, 1);
     private static final List<ShardId> SECOND = ALL.subList(1, 2);
 
