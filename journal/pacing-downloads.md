@@ -30,3 +30,16 @@ were refused. Loading copies now pass the same brake. A new or restarted node se
 The brake slept after each few kilobytes, and each sleep ended late, so on real processes 220 MB took 39 s. It now keeps an account and sleeps for 10 ms or more, and a copy loaded at 12 MB/s.
 
 At first any call counted as a search. A client that polls a new copy until it answers would then have slowed it.
+
+## Repairs
+
+The brake also paced a copy that replaced a lost one, which on a searched node then took 14 to 36 times as long. Now only a move is paced, since the copy that it replaces still serves. Any other copy stands still while a search has waited for 5 ms, and keeps 50 MB/s even then.
+
+A copy of 1.45 GB, on a node that answered up to 100 searches a second of another index. Three cores of a busy machine also ran the store, the other node and the clients, so they were the limit, and not the disk.
+
+| | On an idle node, MB/s | On the searched node, MB/s | The searches' p99, before it; during it, ms | The other index's worst freshness, s |
+|---|---|---|---|---|
+| Paced, one run | 260 | 18 | 41; 37 | 0.8 |
+| Not paced, two runs | 462, 527 | 478, 479 | 22; 53 and 15; 48 | 0.7 |
+
+The machine was busier in the first row. So a repair is as fast on a searched node as on an idle one, and **for those 3 s the searches' p99 was about 50 ms**, which is the limit for a lost node. Some of that is the store, which had the usual priority on the same cores.
