@@ -19,10 +19,11 @@ public record KeptList(Coverage coverage, PackedDocs matches) implements Kept {
             Corrections corrections = question.correctionsOf(list, 0);
             if (corrections == null) return null;
             PackedDocs.Corrected now = list.matches.corrected(corrections);
-            if (!isShort(now.size() / 2)) return null;
+            List<MatchList> lists = isShort(now.size() / 2) ? now.withTheUncovered() : null;
+if (lists == null) return null;
             if (corrections.isWorthKeeping()) question.keep(new KeptList(corrections.coverage(), now.packed()));
             question.onUsed(Cache.LISTINGS);
-            return now.withTheUncovered();
+            return lists;
         }
         return null;
     }

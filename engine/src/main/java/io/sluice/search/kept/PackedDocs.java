@@ -7,12 +7,14 @@ import io.sluice.search.match.MatchList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Some matches in each segment of a {@link Coverage}, as the gaps between them. Immutable. */
 public final class PackedDocs {
     private static final int OVERHEAD_BYTES = 32;
+/** A search that skips is quicker than ranking more of one shard. */
+private static final int MOST_LISTED = 1 << 15;
 
     private final byte[] gaps;
     private final int size;
@@ -84,8 +86,8 @@ public final class PackedDocs {
             return corrections.touched().isEmpty() ? PackedDocs.this : new PackedDocs(bySegment);
         }
 
-        /** For each shard, these and all the matches of the segments that are not covered. */
-        public List<MatchList> withTheUncovered() throws IOException {
+        /** For each shard, these and all the matches of the segments that are not covered. Null if those are too many. */
+public @Nullable List<MatchList> withTheUncovered() throws IOException {
             List<Question.Shard> shards = corrections.question.shards;
             List<MatchList> lists = new ArrayList<>(shards.size());
             for (int place = 0; lists.size() < shards.size(); ) {
@@ -95,12 +97,9 @@ public final class PackedDocs {
                         place < bySegment.length
                                 && corrections.covered.get(place).shard() == lists.size();
                         place++) known[corrections.covered.get(place).context().ord] = bySegment[place];
-                lists.add(Objects.requireNonNull(MatchList.of(
-                        shard.condition(),
-                        shard.segments(),
-                        Long.MAX_VALUE,
-                        segment -> known[segment.ord],
-                        corrections.question.checkCancelled)));
+                MatchList list = MatchList.of(shard.condition(), shard.segments(), MOST_LISTED, segment -> known[segment.ord], corrections.question.checkCancelled);
+if (list == null) return null;
+lists.add(list);
             }
             return lists;
         }

@@ -80,11 +80,11 @@ final class Finalists {
         private final Corrections corrections;
         private final PackedDocs.Corrected finalists;
 
-        private Recalled(KeptPage page, Corrections corrections, PackedDocs.Corrected finalists) throws IOException {
+        private Recalled(KeptPage page, Corrections corrections, PackedDocs.Corrected finalists, List<MatchList> candidates) {
             this.page = page;
             this.corrections = corrections;
             this.finalists = finalists;
-            this.candidates = finalists.withTheUncovered();
+            this.candidates = candidates;
         }
 
         /** Whether no other match can have this key or a better one. */
@@ -132,7 +132,8 @@ final class Finalists {
         Corrections corrections = question.correctionsOf(nearest, 0);
         if (corrections == null) return null;
         PackedDocs.Corrected finalists = nearest.finalists().corrected(corrections);
-        return finalists.size() > nearest.mostFinalists() ? null : new Recalled(nearest, corrections, finalists);
+        List<MatchList> candidates = finalists.size() > nearest.mostFinalists() ? null : finalists.withTheUncovered();
+return candidates == null ? null : new Recalled(nearest, corrections, finalists, candidates);
     }
 
     /** How many of the first matches to keep, or zero. */
