@@ -20,7 +20,7 @@ public record KeptList(Coverage coverage, PackedDocs matches) implements Kept {
             if (corrections == null) return null;
             PackedDocs.Corrected now = list.matches.corrected(corrections);
             List<MatchList> lists = isShort(now.size() / 2) ? now.withTheUncovered() : null;
-if (lists == null) return null;
+            if (lists == null) return null;
             if (corrections.isWorthKeeping()) question.keep(new KeptList(corrections.coverage(), now.packed()));
             question.onUsed(Cache.LISTINGS);
             return lists;

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** Some matches in each segment of a {@link Coverage}, as the gaps between them. Immutable. */
 public final class PackedDocs {
     private static final int OVERHEAD_BYTES = 32;
-/** A search that skips is quicker than ranking more of one shard. */
-private static final int MOST_LISTED = 1 << 15;
+    /** A search that skips is quicker than ranking more of one shard. */
+    private static final int MOST_LISTED = 1 << 15;
 
     private final byte[] gaps;
     private final int size;
@@ -87,7 +87,7 @@ private static final int MOST_LISTED = 1 << 15;
         }
 
         /** For each shard, these and all the matches of the segments that are not covered. Null if those are too many. */
-public @Nullable List<MatchList> withTheUncovered() throws IOException {
+        public @Nullable List<MatchList> withTheUncovered() throws IOException {
             List<Question.Shard> shards = corrections.question.shards;
             List<MatchList> lists = new ArrayList<>(shards.size());
             for (int place = 0; lists.size() < shards.size(); ) {
@@ -97,9 +97,14 @@ public @Nullable List<MatchList> withTheUncovered() throws IOException {
                         place < bySegment.length
                                 && corrections.covered.get(place).shard() == lists.size();
                         place++) known[corrections.covered.get(place).context().ord] = bySegment[place];
-                MatchList list = MatchList.of(shard.condition(), shard.segments(), MOST_LISTED, segment -> known[segment.ord], corrections.question.checkCancelled);
-if (list == null) return null;
-lists.add(list);
+                MatchList list = MatchList.of(
+                        shard.condition(),
+                        shard.segments(),
+                        MOST_LISTED,
+                        segment -> known[segment.ord],
+                        corrections.question.checkCancelled);
+                if (list == null) return null;
+                lists.add(list);
             }
             return lists;
         }

@@ -55,9 +55,15 @@ record Counting(
         Question question = recall.about(queries);
         boolean keeps = question != null
                 && shards.getFirst().plan.allows(Cache.COUNTS)
+                && shards.getFirst().plan.allows(Facets.SCAN)
                 && KeptCount.takes(aggregations, shards.size());
         TallyBucket known = keeps && question != null ? recalled(question, global) : null;
-        if (known != null) return known;
+        if (known != null) {
+            // A scan made the kept count, and scans correct it.
+            shards.forEach(shard -> shard.plan.onUsed(Facets.SCAN));
+            return known;
+        }
+
         AggregationPhase phase = new AggregationPhase(aggregations, global, workspace, idleThreads);
         for (int i = 0; i < shards.size(); i++) {
             add(shards.get(i), queries.apply(requests.get(i)), global, forHitsToo, phase);

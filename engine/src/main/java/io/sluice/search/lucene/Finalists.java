@@ -80,7 +80,8 @@ final class Finalists {
         private final Corrections corrections;
         private final PackedDocs.Corrected finalists;
 
-        private Recalled(KeptPage page, Corrections corrections, PackedDocs.Corrected finalists, List<MatchList> candidates) {
+        private Recalled(
+                KeptPage page, Corrections corrections, PackedDocs.Corrected finalists, List<MatchList> candidates) {
             this.page = page;
             this.corrections = corrections;
             this.finalists = finalists;
@@ -133,7 +134,7 @@ final class Finalists {
         if (corrections == null) return null;
         PackedDocs.Corrected finalists = nearest.finalists().corrected(corrections);
         List<MatchList> candidates = finalists.size() > nearest.mostFinalists() ? null : finalists.withTheUncovered();
-return candidates == null ? null : new Recalled(nearest, corrections, finalists, candidates);
+        return candidates == null ? null : new Recalled(nearest, corrections, finalists, candidates);
     }
 
     /** How many of the first matches to keep, or zero. */

@@ -50,8 +50,10 @@ final class ShardGroup implements Closeable {
     /** Gives the sink at least those of each shard's candidates that it has use for. */
     void rankAmong(List<MatchList> candidates, Conjunction query, MatchSink sink) throws IOException {
         for (int i = 0; i < starts.length; i++) {
-            shards.get(i).cancellation.hold((long) Integer.BYTES * candidates.get(i).size());
-if (candidates.get(i).size() > 0) new Ranking(shards.get(i), query, sink).run(candidates.get(i), starts[i]);
+            shards.get(i)
+                    .cancellation
+                    .hold((long) Integer.BYTES * candidates.get(i).size());
+            if (candidates.get(i).size() > 0) new Ranking(shards.get(i), query, sink).run(candidates.get(i), starts[i]);
         }
     }
 
