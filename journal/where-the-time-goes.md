@@ -97,3 +97,8 @@ Freshness is within an eighth of its limit, and is left alone. The rest is far f
 4. Half of a replica's CPU is spent on passing calls, and every pause of any node is in the p50 of a whole-catalog search.
 
 **We had guessed wrong about the acknowledgments.** The [last run](three-hundred-machines.md) blamed the store's machines. Here each step of the log is as quick as the store allows, and the tail is outside it.
+
+## After
+
+Each of the four has since had a change: [one rule for refusing](admission.md), fewer moves, a thin feed that counts as a load, and less for the collector to copy. They were tried on one machine or in the simulator.
+The question for the second run is whether they hold with 75 groups and unequal hosts. It has the same machines, traffic and steps.
