@@ -98,7 +98,51 @@ Freshness is within an eighth of its limit, and is left alone. The rest is far f
 
 **We had guessed wrong about the acknowledgments.** The [last run](three-hundred-machines.md) blamed the store's machines. Here each step of the log is as quick as the store allows, and the tail is outside it.
 
-## After
+## After: commit 89c3e655
 
 Each of the four has since had a change: [one rule for refusing](admission.md), fewer moves, a thin feed that counts as a load, and less for the collector to copy. They were tried on one machine or in the simulator.
 The question for the second run is whether they hold with 75 groups and unequal hosts. It has the same machines, traffic and steps.
+
+**It was worse, and so were the hosts.** 37 nodes lost over 1.5 of their 4 cores to their hosts, against 7 before, and the round trip was 3 ms. Three replicas of one group lost 0.1, 2.3 and 2.7. So the two runs cannot be compared closely.
+No answer was wrong. We gave the machines back before the last audit of the copies had ended, so its result is not known.
+
+| Whole-catalog searches sent, a second | 400 | 2,000 | 4,000 | 8,000 |
+|---|---|---|---|---|
+| Answered | All | **98.8%** | **67.9%** | **32.8%** |
+| Their p50; p99, ms | 64; 348 | 96; 672 | 250; 1,311 | 336; 1,393 |
+| Routed p50; p99, ms | 6.2; 281 | 6.5; 274 | 9.4; 401 | 9.7; 257 |
+| Freshness p99; acknowledgment p99, ms | 1,532; 631 | 1,229; 754 | 1,524; 1,245 | 1,229; 934 |
+| The nodes' processes, cores of 1,200 | 200 | 350 | 395 | 384 |
+
+| Phase, ms | Typical | Slowest 1% | Half of the machines | 90% | The last |
+|---|---|---|---|---|---|
+| The log's PUT | 41 | 143 | 45 | 57 | 76 |
+| A shard's flush | 7.8 | 66 | 10 | 18 | 38 |
+| The pack's PUT | 55 | 211 | 59 | 87 | 106 |
+| From hearing of it until it is searched | 6.1 | 156 | 16 | 46 | 139 |
+| A call to one node | 4.7 | 34 | 6.4 | 13 | 31 |
+| A call to a relay | 16 | 81 | 19 | 30 | 66 |
+| A pause of the collector | 25 | 93 | 26 | 42 | 85 |
+| At 8,000: a call to one node | 6.3 | 230 | 14 | 62 | 2,121 |
+| At 8,000: its queue | 0.14 | 185 | 2.2 | 21 | 446 |
+| The load, by generator, s | | | 308 | 318 | 328 |
+
+| The median replica, % | Computing | Sending | Withheld by the host | On disk | Idle |
+|---|---|---|---|---|---|
+| At 400 | 11 | 15 | 10 | 0 | 64 |
+| At 8,000 | 23 | 26 | 8 | 0 | 43 |
+
+| What we changed | What the run showed |
+|---|---|
+| Refusing where a search enters | The waste is gone: 9.5M calls, of which the answers needed 8.8M. But **only 2,600 a second were answered, against 5,160, with the median replica half idle**. The slowest tenth of the replicas lost 1.7 cores each, queued for 59 ms, and still took 300 calls a second |
+| Fewer moves | 64 from the start of the traffic, against 148, though nodes stepped aside as often. The acknowledgments' p99 did not fall |
+| A thin feed as a load | Nothing. Replicas still pulled about 10 KB for a listing. One store machine was nearly full at half the bytes of the first run's, which probably explains the 308 s |
+| Less to copy | Pauses of 25 ms, against 30 |
+
+## What stands in the way
+
+- **A whole-catalog search is as slow as the slowest of 75 groups, and may be refused for it.** On unequal hosts that group decides the cluster's capacity. Its shards would have to move, or get another copy.
+- Half of a replica's CPU passes calls, and each call wakes several threads: 30,000 switches a second for 900 calls. Calls to one node could travel together.
+- A feed's bytes, when it is spread thinly.
+
+The old and the new build should take turns on the same machines. We ran them an hour apart on different ones, and so cannot say how much of the loss is ours.
