@@ -26,6 +26,14 @@ final class LoadPace {
     /** A writer of one core indexes little more. */
     private static final long FED_TOGETHER_BYTES = 12 << 20;
 
+    /** The same two for a shard that is being filled with new ids, which no sale does. Hundreds that are loaded together get little each. */
+    private static final long GROWING_BYTES = 512 << 10;
+
+    private static final long GROWING_TOGETHER_BYTES = 5 << 20;
+
+    /** In periods. A bulk over many writers waits for the slowest, so such a load often stands still. */
+    private static final int LONGEST_STALL = 6;
+
     /** What a document costs to index beside its bytes. */
     private static final int BYTES_FOR_A_DOCUMENT = 200;
 
@@ -36,6 +44,11 @@ final class LoadPace {
     /** The sources that updates have had to read. Deciding those takes threads too, but makes no segments. */
     private final AtomicLong readThisPeriod = new AtomicLong();
 
+    /** Since the last {@link #LONGEST_STALL} periods in a row with less than {@link #GROWING_BYTES}. */
+    private final AtomicLong createdInARow = new AtomicLong();
+
+    private final AtomicLong slowPeriods = new AtomicLong();
+    private volatile boolean growing;
     private final AtomicLong total = new AtomicLong();
     private volatile long lastPeriod;
     private volatile long readLastPeriod;
@@ -50,10 +63,16 @@ final class LoadPace {
         documentsInARow.incrementAndGet();
     }
 
+    void onCreated() {
+        createdInARow.incrementAndGet();
+    }
+
     void tick() {
         readLastPeriod = readThisPeriod.getAndSet(0);
         lastPeriod = thisPeriod.getAndSet(0);
         if (lastPeriod < FED_BYTES) documentsInARow.set(0);
+        if (lastPeriod >= GROWING_BYTES) slowPeriods.set(0);
+        else if (slowPeriods.incrementAndGet() >= LONGEST_STALL) createdInARow.set(0);
     }
 
     int threads() {
@@ -74,16 +93,17 @@ final class LoadPace {
      * @param fedTogether the sum of {@link #fedBytes} over the node's primaries
      */
     Load load(long shardDocs, LongSupplier fedTogether) {
+        growing = 2 * createdInARow.get() >= shardDocs;
         boolean fills = 2 * documentsInARow.get() >= shardDocs;
         if (recentBytes() >= (fills ? FILLING_BYTES : LOADING_BYTES)) return Load.FULL;
-        if (fedBytes() == 0 || fedTogether.getAsLong() < FED_TOGETHER_BYTES) return Load.NONE;
-        return fills ? Load.FULL : Load.THIN;
+        if (fedBytes() == 0 || fedTogether.getAsLong() < (growing ? GROWING_TOGETHER_BYTES : FED_TOGETHER_BYTES)) return Load.NONE;
+        return fills || growing ? Load.FULL : Load.THIN;
     }
 
     /** What it has indexed lately, if that is more than everyday updates bring. */
     long fedBytes() {
         long recent = recentBytes();
-        return recent >= FED_BYTES ? recent : 0;
+        return recent >= (growing ? GROWING_BYTES : FED_BYTES) ? recent : 0;
     }
 
     /** A running total. */

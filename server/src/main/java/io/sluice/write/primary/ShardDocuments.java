@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import io.sluice.write.Outcome;
 import io.sluice.index.document.Amendment;
 import io.sluice.index.document.IndexedBy;
 import io.sluice.index.document.StoredDocument;
@@ -104,6 +105,7 @@ final class ShardDocuments {
     /** The first half of {@link #store}. Several threads may call it at once, for different ids. */
     void index(Document document, Decision.Write write) throws IOException {
         index(document, write.fields(), write.indexedBy(), write.findsNothing(), write.replaced());
+        if (write.result() == Outcome.Result.CREATED) pace.onCreated();
     }
 
     /** The same when nothing is known of what it replaces. */

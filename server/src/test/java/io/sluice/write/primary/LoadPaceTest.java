@@ -34,6 +34,22 @@ final class LoadPaceTest {
         assertThat(pace.load(30_000_000, () -> 1L << 30)).isEqualTo(Load.NONE);
     }
 
+    @Test
+    void shardsThatAreFilledTogetherAreALoadAtASalesRate() {
+        periods(4, 600);
+        assertThat(pace.load(2_400, () -> 5 * pace.fedBytes())).isEqualTo(Load.NONE);
+        for (int i = 0; i < 2_400; i++) pace.onCreated();
+        assertThat(pace.load(2_400, () -> 5 * pace.fedBytes())).isEqualTo(Load.FULL);
+        assertThat(pace.load(2_400, pace::fedBytes)).isEqualTo(Load.NONE);
+        assertThat(pace.load(100_000, () -> 5 * pace.fedBytes())).isEqualTo(Load.NONE);
+        periods(2, 0);
+        periods(1, 600);
+        assertThat(pace.load(3_000, () -> 5 * pace.fedBytes())).as("after a stall").isEqualTo(Load.FULL);
+        periods(6, 0);
+        periods(1, 600);
+        assertThat(pace.load(3_000, () -> 5 * pace.fedBytes())).isEqualTo(Load.NONE);
+    }
+
     private void periods(int count, int listingsInEach) {
         for (int period = 0; period < count; period++) {
             for (int i = 0; i < listingsInEach; i++) pace.onIndexed(2_000);
