@@ -96,7 +96,8 @@ final class LoadPace {
         growing = 2 * createdInARow.get() >= shardDocs;
         boolean fills = 2 * documentsInARow.get() >= shardDocs;
         if (recentBytes() >= (fills ? FILLING_BYTES : LOADING_BYTES)) return Load.FULL;
-        if (fedBytes() == 0 || fedTogether.getAsLong() < (growing ? GROWING_TOGETHER_BYTES : FED_TOGETHER_BYTES)) return Load.NONE;
+        if (fedBytes() == 0 || fedTogether.getAsLong() < (growing ? GROWING_TOGETHER_BYTES : FED_TOGETHER_BYTES))
+            return Load.NONE;
         return fills || growing ? Load.FULL : Load.THIN;
     }
 

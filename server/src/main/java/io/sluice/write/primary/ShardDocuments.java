@@ -1,6 +1,5 @@
 package io.sluice.write.primary;
 
-import io.sluice.write.Outcome;
 import io.sluice.index.document.Amendment;
 import io.sluice.index.document.IndexedBy;
 import io.sluice.index.document.StoredDocument;
@@ -8,6 +7,7 @@ import io.sluice.index.writer.DocLocation;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.runtime.HelperPool;
 import io.sluice.write.Document;
+import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -44,7 +44,9 @@ final class LoadPaceTest {
         assertThat(pace.load(100_000, () -> 5 * pace.fedBytes())).isEqualTo(Load.NONE);
         periods(2, 0);
         periods(1, 600);
-        assertThat(pace.load(3_000, () -> 5 * pace.fedBytes())).as("after a stall").isEqualTo(Load.FULL);
+        assertThat(pace.load(3_000, () -> 5 * pace.fedBytes()))
+                .as("after a stall")
+                .isEqualTo(Load.FULL);
         periods(6, 0);
         periods(1, 600);
         assertThat(pace.load(3_000, () -> 5 * pace.fedBytes())).isEqualTo(Load.NONE);
