@@ -32,3 +32,17 @@ The default get, and a `terms` lookup, are unchanged. They see every acknowledge
 `sluice check` sends one such get or multi-get beside each default get, with tokens and `max_staleness`. An answer names no checkpoint. So each rule for searches is turned
 into the least sequence number that the copy must have had, and the document must be as of that number or a later one. That cannot show that a copy never goes backward, or
 that one shard's entries come from one checkpoint. Both rest on code that searches share.
+
+## Measured
+
+One node with a 1 GB heap, the store and the clients shared three cores of a busy machine. Each cell has three alternated rounds of
+`bench/feeds --size quick --store-latency none -- --parts pages --short 20000`, all with `realtime=false`.
+
+| | Before | After | OpenSearch 3.5 |
+|---|---|---|---|
+| One client's get, p50 in ms | 99.8, 100.0, 100.2 | 0.96, 0.46, 0.82 | 0.59, 0.48, 1.46 |
+| Gets a second from 32 clients | 321, 322, 321 | 6,977, 11,310, 8,288 | 6,846, 8,746, 9,119 |
+| CPU for each of those, ms | 1.60, 1.25, 0.84 | 0.15, 0.11, 0.14 | 0.22, 0.16, 0.15 |
+| A multi-get of 50, p50 in ms | 98.0, 99.0, 99.1 | 3.5, 1.9, 2.5 | 4.4, 3.9, 3.6 |
+
+On the standard store the node made under one request for each thousand of those gets, which are its usual reads of the head and the catalog.

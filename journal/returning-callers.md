@@ -30,6 +30,21 @@ In the simulator (`EarlySlotsTest`), with the standard store and requests to spa
 
 Under a cap as tight as 3,000 requests for 300 nodes, a writer's share is about 21, and no slot leaves early at all.
 
+## Measured
+
+One node, the store and one client shared three cores of a busy machine. Each cell has three alternated rounds of
+`bench/feeds --size quick -- --parts pages --short 20000`. The ratio is to the p50 of a bare request to the same store in that round.
+
+| p50 | Before, ms | After, ms | After, over one request |
+|---|---|---|---|
+| A write, standard store | 93, 100, 93 | 44, 41, 43 | 1.20, 1.41, 1.21 |
+| A get, standard store | 102, 97, 100 | 29, 28, 27 | 1.23, 1.28, 1.15 |
+| A write, store with no latency | 100, 100, 99 | 14.4, 11.2, 11.5 | 3.3, 3.8, 1.6 |
+| A get, store with no latency | 100, 100, 100 | 6.3, 3.4, 4.6 | 22, 16, 17 |
+
+With no latency the goal of 1.5 is missed. What is left is CPU, 11 to 16 ms a write and 4 to 7 ms a get, in a JVM that has run these paths a few hundred times.
+OpenSearch, with a local translog, took 6 to 7 ms for the write and 0.4 to 1.0 ms for the get.
+
 ## The bill
 
 A client that never pauses would store about 25 slots a second on the standard store, which is $325 a month at S3's prices in place of $130. So every slot draws on an
