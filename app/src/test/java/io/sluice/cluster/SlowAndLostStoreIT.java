@@ -95,12 +95,19 @@ final class SlowAndLostStoreIT {
         cluster.storeFaults("{\"clients\": [\"" + cutOff + "\"], \"outage\": \"refuse\"}");
         cluster.callOn(cluster.primaryOf("items", 0), "PUT", "/items/_doc/2", "{}")
                 .ok();
-        // Its catalog may lapse sooner, but until the limit has passed its copy may answer any search.
-        eventually(() -> assertThat(search(cutOff, "?preference=_only_local")
+        // Until the limit has passed its copy may answer any search. Asked itself, it would give the age of its
+        // catalog,
+        // which may be 10 s more.
+        eventually(() -> assertThat(search(cluster.primaryOf("items", 0), "?preference=_only_nodes:" + cutOff)
                         .ok()
                         .path("staleness_millis")
                         .asLong())
                 .isGreaterThan(12_000));
+        assertThat(search(cutOff, "?preference=_only_local")
+                        .ok()
+                        .path("staleness_millis")
+                        .asLong())
+                .isGreaterThan(12_000);
         JsonNode answer = search(cluster.primaryOf("items", 0), "?preference=_prefer_nodes:" + cutOff)
                 .ok();
         assertThat(answer.at("/hits/total/value").asInt()).isEqualTo(2);
