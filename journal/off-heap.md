@@ -87,6 +87,32 @@ Survivors were also copied twice, and the cards that point to them scanned twice
 
 **So a node's p99 is at the edge of showing them, and a search of 75 nodes meets one about half of the time.** What is left is mostly Caffeine's links, and the entries of terms and answers that are new. Ending that needs those outside the heap too, or ZGC.
 
+## On a real node
+
+`bench/real-shard -- --warm-up 85s --duration 30s`, on seven cores at the real rate, in turns. The new build is `f31d6862`, which also has [kept answers](kept-answers.md) and [the new loops](matching-by-lines.md). The old one is `29d3babb`.
+**The test suite ran on the same cores, with a load average of 55 to 70.** The old build never got warm there, so its figures overstate the gain: on three cores and a quieter machine, one run of it took 1.92 ms.
+
+| | New, three turns | Old, three turns |
+|---|---|---|
+| ms of CPU a search | **1.53; 1.38; 1.37** | 4.49; 5.57; ran out of heap |
+| The same search of an empty index | 0.55; 0.50; 0.72 | 1.10; 1.16 |
+| So on a full node, by the script's estimate | 1.09; 0.97; 0.79 | 3.60; 4.62 |
+| Share of the real rate | 97 to 99% | 41%; 28% |
+| p99, ms | 43; 23; 26 | 308; 969 |
+| Anonymous memory, GB | 9.4 to 9.5 | 7.1 |
+| Answers checked, none wrong | 575 | 207 |
+
+**So 1.0 ms is missed, and 0.7 by far.** The rig, which has no network, took 0.97 to 1.05 ms, where the old build took 1.46 with 12 GB of heap. The third estimate is too low, since its empty index was timed in a noisy moment.
+
+With seven threads a young pause took 16 to 32 ms, a mixed one 19 to 47 and a remark up to 45. The heap's live 1.85 GB is near where marking begins, so a cycle ran every dozen pauses.
+
+## What it costs elsewhere
+
+- **The standard traffic on a small shard was dearer in three short runs.** `bench/thin` with 1M listings that never repeat took 0.91, 0.86 and 1.08 ms, beside the old build's 0.79, 0.71 and 0.81. Those builds differ in much else: a look-up by id, which reads none of this, rose by 8, 14 and 53%.
+  A profile of the second pair put about two fifths of the rise in columns, whose runs of lines looked up a page for each line. The third run has that mended, and was too noisy to show it. It needs a longer run on a quiet machine.
+- **A heap of over half the machine now leaves these caches less room than they had.** With 166 MB outside the heap, a twentieth of what the shard wants, a search took 19 ms in its first 27,000, against 4 to 5. The rig lived for its five minutes, and no answer differed.
+- A node may take three times its heap outside it, where it took as much again.
+
 ## What we got wrong
 
 - Wide rows were made only while all columns took under 2 GB. A node of six shards would have had them for two. That limit now follows the room outside the heap.
