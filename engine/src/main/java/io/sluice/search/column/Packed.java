@@ -21,6 +21,9 @@ final class Packed {
     private static final int PAGE_WORDS = PAGE_SIZE / Long.SIZE;
     private static final int PAGES_A_SLAB = 64;
 
+    /** The processor fetches ahead only within a run of addresses, so a slab is put together again before more pages lie apart. */
+    private static final int PAGES_A_PAGE_APART = 4;
+
     /** Whether to read whole lines is decided for so many codes at once. */
     private static final int RUN_SIZE = 1 << 15;
 
@@ -126,7 +129,10 @@ final class Packed {
         for (int position : positions) pagesBySlab[position / PAGE_SIZE / PAGES_A_SLAB] |= 1L << (position / PAGE_SIZE);
         for (int slab = 0; slab < slabs.length; slab++) {
             int first = slab * PAGES_A_SLAB;
-            if (2 * Long.bitCount(pagesBySlab[slab]) >= endOfSlab(slab) - first) {
+            long apart = pagesBySlab[slab];
+            if (apart == 0) continue;
+            for (int page = first; page < endOfSlab(slab); page++) apart |= changedPages[page] == null ? 0 : 1L << page;
+            if (PAGES_A_PAGE_APART * Long.bitCount(apart) >= endOfSlab(slab) - first) {
                 copy.renewSlab(memory, slab);
                 continue;
             }
