@@ -44,7 +44,10 @@ Common terms' bits stayed in the heap. Lucene's bit sets need an array, and they
 ## Columns that change
 
 A checkpoint copied each page of a column in which a value had changed: 32,768 codes, or 80 KB for a price. Outside the heap that garbage would have forced a cycle every minute or so. Pages now have 4,096 codes, and a table of their addresses.
-In the heap that would have cost a cache miss for each page's length. Unchanged pages lie together in slabs of 64, and a slab is copied whole once half of its pages change at once.
+In the heap that would have cost a cache miss for each page's length. Unchanged pages lie together in slabs of 64, and a slab is put together again once a quarter of its pages lie apart.
+
+At first we left changed pages wherever they fell. After some minutes of updates that was all of them, and the processor began fetching ahead anew every 10 KB. Reading a facet's numbers took 5.3% of `bench/thin`, where it had taken 2.2, and now takes 3.6.
+The price is five times the garbage, which is still less than the large pages made.
 
 ## Reading it
 
@@ -103,13 +106,14 @@ Survivors were also copied twice, and the cards that point to them scanned twice
 | Answers checked, none wrong | 575 | 207 |
 
 **So 1.0 ms is missed, and 0.7 by far.** The rig, which has no network, took 0.97 to 1.05 ms, where the old build took 1.46 with 12 GB of heap. The third estimate is too low, since its empty index was timed in a noisy moment.
+A lone node, which also fetches, took 1.89 ms in one run on three cores, after only 94,000 searches. Its target is 1.3.
 
 With seven threads a young pause took 16 to 32 ms, a mixed one 19 to 47 and a remark up to 45. The heap's live 1.85 GB is near where marking begins, so a cycle ran every dozen pauses.
 
 ## What it costs elsewhere
 
-- **The standard traffic on a small shard was dearer in three short runs.** `bench/thin` with 1M listings that never repeat took 0.91, 0.86 and 1.08 ms, beside the old build's 0.79, 0.71 and 0.81. Those builds differ in much else: a look-up by id, which reads none of this, rose by 8, 14 and 53%.
-  A profile of the second pair put about two fifths of the rise in columns, whose runs of lines looked up a page for each line. The third run has that mended, and was too noisy to show it. It needs a longer run on a quiet machine.
+- **The standard traffic was dearer until late.** `bench/thin` with 1M listings that never repeat took 0.91, 0.86 and 1.08 ms in short runs, beside the old build's 0.79, 0.71 and 0.81. A profile put half of that in reading columns:
+  their pages lay apart, and each line of a run looked up its page. With both mended, and a longer warm-up, one pair that shared four cores took 0.76 against 0.81. Those builds differ in much else. Routed, nested and vector searches were not timed.
 - **A heap of over half the machine now leaves these caches less room than they had.** With 166 MB outside the heap, a twentieth of what the shard wants, a search took 19 ms in its first 27,000, against 4 to 5. The rig lived for its five minutes, and no answer differed.
 - A node may take three times its heap outside it, where it took as much again.
 
