@@ -41,16 +41,22 @@ A search draws its patience once, so the rule is one comparison, and the parts o
 | 4 nodes, `0499233c`, on a host that was short of cores | 7,065 | 2,221 and 903 | 535 and 658 | 402 |
 | 8 nodes, `0499233c` | 15,966 | 4,166 and 1,371: 104 and 103% of the peak | 1,638 and 1,933 | 1,612 |
 | With a drill on replicas, and strict in a surge | 15,616 | 3,555 and 1,378: 91 and 106% | 634 and 658 | 1,288 |
+| With a drill on writers too, `e43138db` | 15,503 | 3,303 and 1,187: 84 and 95% | 1,273 and 1,419 | 1,184 |
+| The same beside it, with another seed | 14,948 | 2,974 and 1,031: 79 and 84% | 1,487 and 1,667 | 1,817 |
+
+**So the targets are still missed.** Most seconds meet them, at p99s near 100 and 450 ms, but each run on 8 nodes had a spell of 3 to 9 s that did not.
 
 The first three rows were on a shared machine, and their overload followed a step that was already too much. The third scored 150% of its peak, which showed that the benchmark found the peak too low. It now takes the most that was answered, and starts the overload from 60% busy. That step is harder, and the last rows have it.
 
-## The first seconds are connections
+## The late spells, and connections
 
 From its fourth second, the first run on 8 nodes had p99s near 100 and 500 ms. All of its miss was a backlog of 2 s at the start, with even refusals 1.5 s late.
 
 A client opens a connection for each search that waits. On one node, the first thousand cost 430 µs each, with the quick compiler's part, and the fourth thousand 90. At 2,000 searches a second, cold connections take 86% of a core. So the first wait opens connections, and those make the next searches wait, until the clients' pools are full.
 
 `SurgeDrill` now opens 3,000 connections to a port that refuses everything, once a node has had 5,000 searches. We first counted the searches that it had answered. The backlog then showed only on a writer, which had never been drilled. The drill has no TLS, whose handshakes would make a real storm dearer.
+
+**We took that for the whole cause, and it was not.** With every node drilled, one run was in good time from its second second, and then late from its 11th to its 19th. The other was late for its first eight. The four nodes whose threads we printed had no full network thread as that began. The host was short of cores at times, by 1.6% in all, and we did not find what began those spells or kept them going. The next step is to log each node's connections and rounds, and the generator's pools, during one.
 
 ## What went wrong on the way
 
@@ -77,6 +83,25 @@ All slow searches shared one set of seats, so an ordinary one that cost 5 ms cou
 In `QueueRig`, over half of 130 searches of 4 s are refused within 8 s, and 130 of 250 ms are all answered. Beside 64 clients with searches of 2 s, which come again the instant that they are refused, no ordinary search is refused. Their p99.9 is 46 ms, but **the slowest still takes 3.4 s**.
 
 Three drafts starved the queue for seats, since each newcomer took a seat as it came free. And counting trials did not find a crowd, which takes most of their time but is few of them.
+
+## 300 machines, with starved ones
+
+| Whole-catalog searches answered a second | Of 4,000 | Of 8,000 | Nodes that lost over 1.5 of their 4 cores |
+|---|---|---|---|
+| The old rules, `354c9e49` | 4,000 | 5,160 | 7 |
+| This rule, `89c3e655` | 2,700 | 2,620 | 37 |
+
+Hardly any call was wasted, where 31% had been. But goodput halved, with the median replica half idle. The hosts were worse too, so the cause is not certain.
+
+We suspected that a starved copy speaks for a group that has a healthy one. So we simulated 128 nodes, with two rivals for each core of one or two replicas in 14 groups. These are the shares answered in seconds 2 to 4:
+
+| A node's level counts for its shards up to | Of 1,600 a second, % | Of 3,200 |
+|---|---|---|
+| 8 times the wait that the call would have accepted, as in the product | 94 | 41 |
+| Twice the wait that another copy promised | 98 | 28 |
+| That, and calls to full shards still look for a shorter queue | 96 | 29 |
+
+Neither is a cure, so the product stayed as it was. There too the mean node was under half busy. By our estimate a group with two starved replicas was truly full at about 1,500 a second. Search threads have a low priority, so they lose far more than their share to rivals, and its writer gives searches only half its cores. We did not simulate the old rules on those hosts.
 
 ## Still open
 
