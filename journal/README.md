@@ -22,6 +22,8 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [The age of a write that was never published](unseen-writes.md): counting staleness from the acknowledgment, and what refusing costs.
 - [Tagged fields for control records](tagged-fields.md): encodings that can grow, and the end of feature level 1.
 - [No decision rests on a listing](listings.md): every use of one, and the jobs' entries in the catalog.
+- [No beat for a client that is alone](returning-callers.md): cutting a slot when its callers are all back, and an allowance that bounds the bill.
+- [A sealed head that withholds shards](withheld-shards.md): proving the shards whose takeover has not come, with no request for each.
 
 ## The blob store
 
@@ -31,6 +33,8 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Testing the store](testing-the-store.md): conditions that are not atomic, checksums, and a store that works in part.
 - [A failover under a cap below the need](retries-under-a-low-cap.md): pacing requests by their refusals, and cleanup that starved.
 - [Striped downloads](striped-downloads.md): fetching one large file over many requests.
+- [A store that takes seconds](very-slow-store.md): a timeout that learns, overlapping proofs, and the roll's lease.
+- [A test of the user's own bucket](check-store.md): what it tests, and how well it forecasts.
 
 ## Writes and index files
 
@@ -50,6 +54,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Sorting segments by routing key](index-sort.md): keeping a seller's listings together.
 - [A shard's local files](local-files.md): who deletes a file, and when it is trusted.
 - [Refusing writes that a shard could not publish](room-for-writes.md): how much disk to keep and whose, shrinking a full shard, and Lucene's limit.
+- [Cheaper loads](cheaper-loads.md): the floor of each step, twelve changes, and a target that is still missed.
 
 ## Merges
 
@@ -102,6 +107,16 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [One order for all pages of a rescored search](rescore-pages.md).
 - [Phrases under tangled synonyms](untangled-synonyms.md).
 - [A search that ended after its node had stopped kept a view open](bugs/search-outlasts-its-node.md)
+- [Postings, notes and rows outside the heap](off-heap.md): blocks that the collector frees, and G1 at every size.
+- [Finding and ranking matches, when memory is the limit](matching-by-lines.md): vector loops, and what bisection would gain.
+- [Keeping answers, and not their ingredients](kept-answers.md): finalists and common terms with margins, and how often searches can share them.
+- [Counting facets by vectors](counting-by-vectors.md): no step waits for the last, and what is left is the trip to memory.
+- [Terms in memory, for spelling, completions, prefixes and ids](terms-in-memory.md): one sorted list, and why checked reads stayed as they are.
+- [Synonyms, phrase boosts, fuzzy words and highlights](scoring-layered-text.md): clauses within clauses, without Lucene's scorers.
+- [Scoring in batches](scoring-in-batches.md): one expression for functions and scripts, cheaper groups and distances, and idle cores.
+- [Learned ranking](learned-ranking.md): one window for all shards, trees without branches, and models in the bucket.
+- [Four wrong answers that OpenSearch shares](last-gaps-in-text.md): gaps in phrases, synonyms in a match, joined terms and patterns.
+- [Languages that need a dictionary](languages.md): Chinese and decompounding, and four that are not shipped.
 
 ## The API and commands
 
@@ -122,6 +137,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Options: obeyed, refused, or a hint](obeyed-or-refused.md): every accepted option, and the reason for each hint.
 - [One set of states for all jobs, and a real place in the catalog](job-states.md).
 - [Three issues that no node can fix](late-requests-and-conflicts.md): a proxy, a frozen machine and a 409.
+- [Gets from a copy](gets-from-copies.md): a search whose shards name ids.
 
 ## The cluster
 
@@ -146,6 +162,11 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [The misses of many machines, tried on one](load-on-one-machine.md): what showed, and what did not.
 - [Real machines, with no coordinator](machines-without-a-coordinator.md): what only separate machines can show.
 - [Cloned machines](cloned-machines.md): telling a clone of a node's memory from a restart.
+- [One rule for refusing searches](admission.md): levels that nodes report, a patience that each search draws, and seats for slow searches.
+- [A lost zone, its return, and primaries that moved for nothing](last-copies-and-moves.md): relieving the last copies, and when a slow writer hands over.
+- [Serving before the sources have arrived](partial-copies.md): three stages, hits from a whole copy, and why not from the store.
+- [Spreading primaries during a feed](spreading-feeds.md): beside write-only nodes and merging elsewhere, and feeds that are thin on each shard.
+- [Thousands of shards](thousands-of-shards.md): an incremental planner, resting primaries, and takeovers in turns.
 
 ## Checking and measuring
 
@@ -166,6 +187,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Modules](modules.md): how the code is divided.
 - [Names](names.md): what each class was called before, for reading older entries.
 - [Measuring vector searches](vector-benchmark.md): made-up and real vectors, recall under updates, and OpenSearch's settings.
+- [Where the time goes on 300 machines](where-the-time-goes.md): each step beside its limit, from 400 to 8,000 whole-catalog searches a second.
 
 ## Figures of later builds
 
@@ -201,7 +223,6 @@ Each patch has the code of a design that was tried and not kept. Its entry says 
 - [prefetch-terms.patch](patches/prefetch-terms.patch), from [Small gains in a shard, timed by lot](switched-by-lot.md)
 - [rationing-a-surge.patch](patches/rationing-a-surge.patch), from [What a sale day still misses](sale-day.md)
 - [refusing-at-the-entrance.patch](patches/refusing-at-the-entrance.patch), from [What a sale day still misses](sale-day.md)
-- [relieving-last-copies.patch](patches/relieving-last-copies.patch), from [Nodes that are slow and not dead](slow-nodes.md)
 - [scripts-read-packed-columns.patch](patches/scripts-read-packed-columns.patch), from [Scripts](scripts.md)
 - [shorter-wait-in-office.patch](patches/shorter-wait-in-office.patch), from [What a sale day still misses](sale-day.md)
 - [switch-publishes-early.patch](patches/switch-publishes-early.patch), from [Rebuilding a live index](rebuilding.md)
@@ -209,6 +230,12 @@ Each patch has the code of a design that was tried and not kept. Its entry says 
 - [cache-gains-rig.patch](patches/cache-gains-rig.patch), from [What each cache gains](what-each-cache-gains.md)
 - [without-listings-cache.patch](patches/without-listings-cache.patch), from [What each cache gains](what-each-cache-gains.md)
 - [generated-head.patch](patches/generated-head.patch), from [Tagged fields for control records](tagged-fields.md)
+- [bisection-rig.patch](patches/bisection-rig.patch), from [Finding and ranking matches, when memory is the limit](matching-by-lines.md)
+- [checked-vint-in-one-read.patch](patches/checked-vint-in-one-read.patch), from [Terms in memory, for spelling, completions, prefixes and ids](terms-in-memory.md)
+- [feed-designs.patch](patches/feed-designs.patch), from [Spreading primaries during a feed](spreading-feeds.md)
+- [more-languages.patch](patches/more-languages.patch), from [Languages that need a dictionary](languages.md)
+- [replay-rig.patch](patches/replay-rig.patch), from [Keeping answers, and not their ingredients](kept-answers.md)
+- [windowed-merge.patch](patches/windowed-merge.patch), from [Cheaper loads](cheaper-loads.md)
 
 ## Bugs
 
@@ -360,6 +387,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A deposed primary acknowledged a write in the place of a lost seal](bugs/lost-seal.md)
 - [A witness of many writers forgot a dead one before its takeover](bugs/witness-forgets-writer.md)
 - [A lost last slot went unnoticed if its witnesses were restarting](bugs/restarting-witness-not-heard.md)
+- [After a partition that refuses connections, writes waited twice for witnesses](bugs/partition-waits-twice-for-witnesses.md)
 
 ### The blob store and its cap
 
@@ -375,6 +403,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A store that turned unsafe lost writes until its next test](bugs/store-turns-unsafe.md)
 - [One key that got 503 SlowDown stopped every other index](bugs/throttled-key-stops-node.md)
 - [A wrong clock stopped a start, and a log write could wait for new credentials](bugs/skewed-clock-stops-start.md)
+- [Six things that we assumed of the machine and the store](bugs/assumed-of-the-machine.md)
 
 ### Cleanup
 
@@ -590,6 +619,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A change of the roll could be missed if one key was lost while another failed](bugs/roll-under-two-faults.md)
 - [A node on a clone of a machine's memory served beside its original](bugs/memory-clone-passes-for-a-restart.md)
 - [A lost key of the roll passed for one that had never existed](bugs/lost-roll-key-passes-for-new.md)
+- [A controller that was cut off went on giving orders](bugs/outnumbered-controller-gives-orders.md)
 
 ### Orders, drains and moves
 

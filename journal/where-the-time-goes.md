@@ -136,7 +136,7 @@ No answer was wrong. We gave the machines back before the last audit of the copi
 |---|---|
 | Refusing where a search enters | The waste is gone: 9.5M calls, of which the answers needed 8.8M. But **only 2,600 a second were answered, against 5,160, with the median replica half idle**. The slowest tenth of the replicas lost 1.7 cores each, queued for 59 ms, and still took 300 calls a second |
 | Fewer moves | 64 from the start of the traffic, against 148, though nodes stepped aside as often. The acknowledgments' p99 did not fall |
-| A thin feed as a load | Nothing. Replicas still pulled about 10 KB for a listing. One store machine was nearly full at half the bytes of the first run's, which probably explains the 308 s |
+| A thin feed as a load | Nothing: the feed fell just under its thresholds, which are [now lower](spreading-feeds.md). Replicas still pulled about 10 KB for a listing. One store machine was nearly full at half the bytes of the first run's, which probably explains the 308 s |
 | Less to copy | Pauses of 25 ms, against 30 |
 
 ## What stands in the way
