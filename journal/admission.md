@@ -101,7 +101,19 @@ We suspected that a starved copy speaks for a group that has a healthy one. So w
 | Twice the wait that another copy promised | 98 | 28 |
 | That, and calls to full shards still look for a shorter queue | 96 | 29 |
 
-Neither is a cure, so the product stayed as it was. There too the mean node was under half busy. By our estimate a group with two starved replicas was truly full at about 1,500 a second. Search threads have a low priority, so they lose far more than their share to rivals, and its writer gives searches only half its cores. We did not simulate the old rules on those hosts.
+Neither is a cure, so the product stayed as it was. There too the mean node was under half busy. By our estimate a group with two starved replicas was truly full at about 1,500 a second. Search threads have a low priority, so they lose far more than their share to rivals, and its writer gives searches only half its cores.
+
+Old and new rules were then run on the same simulated hosts, once each: `LoadReport 128 170 RATE --cores 4 --event starved --victims N --seconds 3`. Cells are the share of whole-catalog searches answered, and their p99.
+
+| Sent a second; starved replicas | `29d3babb` | `03823415` |
+|---|---|---|
+| 1,600; none | All, 59 ms | All, 64 ms |
+| 3,200; none | 44%, 2,884 ms | 68%, 362 ms |
+| 1,600; 16 | 82%, 1,294 ms | **76%**, 449 ms |
+| 6,400; none | Not finished in our 200 s | 29%, 481 ms |
+
+So starved replicas make the old rules refuse too, and the new rule gives up a few more searches there for a third of the p99. That suggests that the hosts caused most of the loss on machines, but does not prove it.
+Its goodput also falls as the load rises, from 2,180 a second to 1,830.
 
 ## Still open
 

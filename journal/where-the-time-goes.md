@@ -145,4 +145,4 @@ No answer was wrong. We gave the machines back before the last audit of the copi
 - Half of a replica's CPU passes calls, and each call wakes several threads: 30,000 switches a second for 900 calls. Calls to one node could travel together.
 - A feed's bytes, when it is spread thinly.
 
-The old and the new build should take turns on the same machines. We ran them an hour apart on different ones, and so cannot say how much of the loss is ours.
+The old and the new build should take turns on the same machines. We ran them an hour apart on different ones, and so cannot say how much of the loss is ours. [In the simulator](admission.md), starved replicas cost both builds searches, and the new one a few more.
