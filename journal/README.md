@@ -193,6 +193,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 
 - [Releases 0.2.0 and 0.3.0](figures-0.2.0.md): large shards, updates, faults and 300 machines.
 - [Builds before 0.4.0](figures-before-0.4.0.md): the search box, loading and a sale day.
+- [Release 0.5.0](figures-0.5.0.md): a shard of 31M listings, and a sale day.
 
 ## Figures of release 0.1.0
 
