@@ -83,7 +83,7 @@ class BenchIT {
 
     @Test
     void searchBoxAnswersPassUnderUpdatesUntilListingsChangeBehindItsBack() {
-        String traffic = "--index=box --searches=60 --warm-up=0 --duration=1 --checks=1000";
+        String traffic = "--searches=60 --warm-up=0 --duration=1 --checks=1000";
         JsonNode run = searchBox(traffic + " --items=5000 --shards=2 --replicas=1 --merge-wait=0 --age=300 --cold=1")
                 .succeeded()
                 .lastLine();
@@ -96,12 +96,24 @@ class BenchIT {
             assertThat(run.at(figure).asDouble()).as(figure).isPositive();
         }
 
-        CLUSTER.call("POST", "/box/_delete_by_query?refresh=true", "{\"query\": {\"term\": {\"colors\": \"black\"}}}")
+        String beside = "--index=beside --searches=0 --updates=0 --search-box=100 --warm-up=0 --duration=2" + SHAPE;
+        assertThat(bench(beside)
+                        .succeeded()
+                        .lastLine()
+                        .at("/searches/catalog_answered")
+                        .asLong())
+                .isPositive();
+
+        CLUSTER.call(
+                        "POST",
+                        "/sluice-search-box/_delete_by_query?refresh=true",
+                        "{\"query\": {\"term\": {\"colors\": \"black\"}}}")
                 .ok();
         Script spoiled = searchBox(traffic + " --reuse --cold=0 --updates=0");
 
         assertThat(spoiled.failure()).contains("WRONG: the ");
         assertThat(spoiled.lastLine().path("passed").asBoolean(true)).isFalse();
+        assertThat(bench(beside).failure()).contains("WRONG: the ");
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.sluice.bench.measure.Count;
 import io.sluice.bench.measure.Meter;
 import io.sluice.bench.measure.Results;
 import io.sluice.bench.measure.ServerSampler;
+import io.sluice.bench.sale.LoadBalancer;
 import io.sluice.bench.traffic.Marketplace;
 import io.sluice.bench.traffic.UpdateStream;
 import io.sluice.bench.traffic.Write;
@@ -147,6 +148,12 @@ final class Bench implements AutoCloseable {
                         .map(node -> client.sendOnce(node, hello))
                         .toList()))
                 .await();
+    }
+
+    /** Returns after the first check. */
+    void keepChecking(LoadBalancer door) {
+        markerLoop.ask(() -> door.check(markerLoop.client())).await();
+        markerLoop.every(LoadBalancer.CHECK_EVERY, () -> door.check(markerLoop.client()));
     }
 
     void auditInto(Meter meter) throws InterruptedException, ExecutionException {

@@ -78,6 +78,7 @@ public final class BenchCommand implements Callable<Integer> {
         require(
                 search.raise == null || (alone && !loadOnly && recordFile == null && startAt == null),
                 "--find-max does not go with --part, --load-only, --record or --start-at");
+        require(search.raise == null || traffic.searchBox == 0, "--find-max does not go with --search-box");
         search.validate();
         // A path that cannot be written should fail now, not after the run.
         if (recordFile != null) Files.writeString(recordFile, "");
@@ -91,7 +92,8 @@ public final class BenchCommand implements Callable<Integer> {
             Period.Observer observer = row -> observe(row, timeline);
             Period.Rates rates = new Period.Rates(traffic.updatesPerSecond(), traffic.searchesPerSecond());
             if (search.raise != null) return findMax(bench, rates, observer);
-            Results results = measure(new Period(bench, rates, traffic.warmUp, start()), observer);
+            SearchBoxTraffic searchBox = traffic.searchBox > 0 ? new SearchBoxTraffic(bench) : null;
+            Results results = measure(new Period(bench, rates, traffic.warmUp, start(), searchBox), observer);
             if (recordFile != null) new Results.OfPart(traffic.part().toString(), results).write(recordFile);
             return print(results);
         }
@@ -113,7 +115,8 @@ public final class BenchCommand implements Callable<Integer> {
         for (OptionalDouble factor = OptionalDouble.of(1); factor.isPresent(); ) {
             Period.Rates rates = search.ratesAt(factor.getAsDouble(), first);
             Results results = measure(
-                    new Period(bench, rates, steps.isEmpty() ? traffic.warmUp : search.stepWarmUp, soon()), observer);
+                    new Period(bench, rates, steps.isEmpty() ? traffic.warmUp : search.stepWarmUp, soon(), null),
+                    observer);
             if (!results.passed()) return print(results);
             List<String> missed = search.missed(results);
             Report report = new Report(results);

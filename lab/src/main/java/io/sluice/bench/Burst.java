@@ -1,6 +1,7 @@
 package io.sluice.bench;
 
 import io.sluice.option.Arguments.MistakeException;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,6 +17,11 @@ record Burst(double factor, int startSecond, int seconds) {
         }
         return new Burst(
                 Double.parseDouble(parts.group(1)), Integer.parseInt(parts.group(2)), Integer.parseInt(parts.group(3)));
+    }
+
+    /** The largest factor among those bursts, or 1. */
+    static double highest(List<String> bursts) {
+        return bursts.stream().mapToDouble(burst -> parse(burst).factor()).max().orElse(1);
     }
 
     @Override

@@ -77,7 +77,7 @@ public final class DemoCommand implements Callable<Integer> {
                     cluster.nodes().stream().map(ClusterProcess::name).toList(),
                     bench.topology,
                     LagView.onTerminal());
-            Period period = new Period(bench, RATES, Duration.ZERO, BenchCommand.soon());
+            Period period = new Period(bench, RATES, Duration.ZERO, BenchCommand.soon(), null);
             period.run(row -> {
                 view.show(row, period.replicaLags());
                 disrupt(row.path("second").asInt() + 1, cluster, bench, view);

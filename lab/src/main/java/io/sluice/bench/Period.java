@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A warm-up and a measured window at fixed rates, followed by the wait for every answer and marker. */
 final class Period {
@@ -54,10 +55,12 @@ final class Period {
     private final long endNanos;
     private final Meter meter;
     private final MarkerLane markers;
+    private final @Nullable SearchBoxTraffic searchBox;
     private final LongAdder inFlight = new LongAdder();
 
     /** @param start when the warm-up begins, which the parts of a run agree on */
-    Period(Bench bench, Rates rates, Duration warmUp, Instant start) {
+    Period(Bench bench, Rates rates, Duration warmUp, Instant start, @Nullable SearchBoxTraffic searchBox) {
+        this.searchBox = searchBox;
         this.bench = bench;
         this.options = bench.options;
         this.rates = rates;
@@ -83,6 +86,11 @@ final class Period {
                     return null;
                 }));
             }
+            if (searchBox != null)
+                pacing.add(threads.submit(() -> {
+                    searchBox.update(startNanos, endNanos);
+                    return null;
+                }));
             watch(observer);
             for (var pacer : pacing) pacer.get();
             drain();
@@ -93,8 +101,9 @@ final class Period {
     }
 
     /** Audits every copy, and returns all that was measured. */
-    Results finish() throws InterruptedException, ExecutionException {
+    Results finish() throws IOException, InterruptedException, ExecutionException {
         bench.auditInto(meter);
+        if (searchBox != null) searchBox.checkInto(meter);
         BenchIndex.Shape shape = bench.index.shape();
         ObjectNode settings = Json.object()
                 .put("seed", options.seed)
@@ -106,6 +115,7 @@ final class Period {
                 .put("repricing", options.repricing)
                 .put("searches", rates.searches)
                 .put("added_catalog_searches", options.addedCatalogSearches(rates.searches))
+                .put("search_box", options.searchBox)
                 .put("aimed_searches", options.aimedSearches)
                 .put("warm_up_s", warmUp.toSeconds())
                 .put("duration_s", options.duration.toSeconds())
@@ -139,11 +149,7 @@ final class Period {
                 share * options.repricing / UpdateStream.FEED_SIZE,
                 due -> track(bench.updateLane.send(bench.updates.nextRepricing(), due, meter))));
         double searches = share * rates.searches;
-        double peak = searches
-                * options.bursts.stream()
-                        .mapToDouble(burst -> Burst.parse(burst).factor())
-                        .max()
-                        .orElse(1);
+        double peak = searches * Burst.highest(options.bursts);
         int threads = options.threads > 0
                 ? options.threads
                 : Math.clamp((long) Math.ceil(peak / SEARCHES_PER_THREAD), 1, MAX_SEARCH_THREADS);
@@ -161,6 +167,14 @@ final class Period {
                     pacer(loop, searches / threads, due -> track(lane.send(stream.next(), due, meter))),
                     due -> track(lane.send(stream.nextOnHotShard(), due, meter))));
             pacers.addAll(addedSearches(loop, lane, share / threads));
+        }
+        if (searchBox != null) {
+            for (SearchBoxLane lane : searchBox.lanes) {
+                Pacer steady = pacer(lane.loop, searchBox.perLane, due -> track(lane.search(due, _ -> meter)));
+                pacers.add(steady);
+                for (String burst : options.catalogBursts)
+                    pacers.add(steady.extra(Burst.parse(burst), 1, windowStartNanos, steady.action()));
+            }
         }
         return pacers;
     }

@@ -67,10 +67,9 @@ final class SaleCrowd implements Crowd {
         this.searchers = searchers;
         this.listingUpdates = listingUpdates;
         this.timeline = timeline;
-        this.listings = new Topology(bench.admin, SaleSearches.LISTINGS, bench.market.shards());
+        this.listings = new Topology(bench.admin, SearchBoxLane.LISTINGS, bench.market.shards());
         listings.refresh().await();
-        bench.markerLoop.ask(() -> door.check(bench.markerLoop.client())).await();
-        bench.markerLoop.every(LoadBalancer.CHECK_EVERY, () -> door.check(bench.markerLoop.client()));
+        bench.keepChecking(door);
     }
 
     @Override
@@ -79,10 +78,10 @@ final class SaleCrowd implements Crowd {
         listings.tick();
         Sending spell = new Sending(length);
         for (SaleSearches searcher : searchers) {
-            SaleSearches.Meters meters = node -> node.equals(troubledNode) ? spell.atTroubled : spell.meter;
+            SearchBoxLane.Meters meters = node -> node.equals(troubledNode) ? spell.atTroubled : spell.meter;
             double share = 1.0 / searchers.size();
             spell.pace(searcher.loop, share * demand.routed(), due -> searcher.routed(due, meters));
-            spell.pace(searcher.loop, share * demand.searchBox(), due -> searcher.searchBox(due, meters));
+            spell.pace(searcher.loop, share * demand.searchBox(), due -> searcher.box.search(due, meters));
             spell.pace(searcher.loop, share * demand.aimed(), due -> searcher.aimed(demand.aimedShards(), due, meters));
         }
         spell.pace(bench.markerLoop, bench.options.markers, spell.markers::write);

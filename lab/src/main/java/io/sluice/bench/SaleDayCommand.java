@@ -9,10 +9,10 @@ import io.sluice.bench.sale.PinnedCluster;
 import io.sluice.bench.sale.SaleDay;
 import io.sluice.bench.sale.SaleOptions;
 import io.sluice.bench.sale.Scorecard;
+import io.sluice.bench.shop.ShareOfCatalog;
 import io.sluice.bench.shop.ShopCatalog;
 import io.sluice.bench.shop.ShopOptions;
 import io.sluice.bench.shop.ShopWrite;
-import io.sluice.bench.shop.model.SeenSearch;
 import io.sluice.bench.shop.model.ShopModel;
 import io.sluice.client.Client;
 import io.sluice.json.Json;
@@ -72,8 +72,10 @@ final class SaleDayCommand implements Callable<Integer> {
 
         LoadBalancer door = new LoadBalancer(cluster.processes().nodes(), options.leastBusy);
         int loops = Runtime.getRuntime().availableProcessors();
+        var shared = new SearchBoxLane.Shop(
+                door, catalog, new ShareOfCatalog(shop.shards, 1), 20_000, CHECKED_BY_THE_MODEL / loops);
         List<SaleSearches> searchers = bench.searchLoops(loops).stream()
-                .map(loop -> new SaleSearches(bench, loop, door, catalog, CHECKED_BY_THE_MODEL / loops))
+                .map(loop -> new SaleSearches(bench, loop, shared))
                 .toList();
         SaleCrowd crowd = new SaleCrowd(bench, cluster, door, searchers, updates, timeline);
         Scorecard card = new Scorecard();
@@ -86,21 +88,16 @@ final class SaleDayCommand implements Callable<Integer> {
         wrong.addAll(audited.wrongExamples());
         wrong.addAll(audited.errorExamples());
         updates.finish();
-        List<SeenSearch> kept = searchers.stream()
-                .flatMap(searcher -> searcher.loop.ask(() -> List.copyOf(searcher.kept)).stream())
-                .toList();
-        new ShopModel(catalog, shop.shards, updates.history)
-                .judge(kept).stream()
-                        .filter(ruling -> ruling.mistake() != null)
-                        .forEach(ruling -> wrong.add(
-                                ruling.mistake() + ", for " + ruling.search().body(catalog.goods())));
+        wrong.addAll(SearchBoxLane.mistakes(
+                searchers.stream().map(searcher -> searcher.box).toList(),
+                new ShopModel(catalog, shop.shards, updates.history)));
         return card.finish(wrong);
     }
 
     private ShopUpdates loadListings(Client admin, ShopOptions shop, ShopCatalog catalog)
             throws IOException, InterruptedException, ExecutionException {
         System.err.printf("Loading %,d short listings%n", catalog.size());
-        ShopIndex index = new ShopIndex(admin, SaleSearches.LISTINGS);
+        ShopIndex index = new ShopIndex(admin, SearchBoxLane.LISTINGS);
         Making making = new Making(catalog.goods().fingerprint(), options.seed, catalog.size(), shop.shards, 0, 0, 0);
         ObjectNode definition = shop.definition();
         definition.withObjectProperty("settings").put("number_of_replicas", 3);

@@ -57,6 +57,9 @@ final class SearchBoxCommand implements Callable<Integer> {
     @Option(names = "--merge-wait", defaultValue = "15s", description = ShopIndex.MERGE_WAIT)
     private Duration mergeWait = Duration.ZERO;
 
+    @Option(names = "--load-threads", description = "Bulks of a thousand listings that are under way at once.")
+    private int loadThreads = ShopIndex.LOAD_THREADS;
+
     @Option(names = "--load-only", description = "Load and age the index, then stop.")
     private boolean loadOnly;
 
@@ -172,6 +175,7 @@ final class SearchBoxCommand implements Callable<Integer> {
         require(searches > 0 && searches <= 1e5, "--searches must be above 0, and at most 100,000");
         require(updates >= 0 && updates * seconds() <= 1e7, "--updates must be from 0 to 10,000,000 in the whole run");
         require(oneOf >= 1 && mostWaiting >= 1, "--one-of and --most-waiting must be at least 1");
+        require(loadThreads >= 1 && loadThreads <= 1_000, "--load-threads must be from 1 to 1,000");
         require(slowness() >= 1 && slowness() <= 100, "--slower must be from 1 to 100");
         require(duration.toSeconds() >= 1, "--duration must be at least a second");
     }
@@ -182,7 +186,13 @@ final class SearchBoxCommand implements Callable<Integer> {
         Making making = new Making(catalog.goods().fingerprint(), shop.seed, shop.items, shop.shards, -1, -1, 0);
         index.createReady(shop.definition(), replicas, making);
         PatientBulks<ShopWrite> bulks = index.bulks(catalog);
-        report.add("load", index.measureLoad(shop.items, ShopWrite::load, bulks, sampler, mergeWait));
+        report.add(
+                "load",
+                index.measure(
+                        shop.items,
+                        () -> ShopIndex.load(shop.items, ShopWrite::load, bulks, loadThreads),
+                        sampler,
+                        mergeWait));
         making = making.withWrites(0, 0, bulks.doubled());
         index.note(making);
         return making;

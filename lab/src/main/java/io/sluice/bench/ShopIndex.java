@@ -30,9 +30,10 @@ record ShopIndex(Client client, String name) {
     /** The help of an option, whose default is 15 s since a Sluice shard starts the last merge of a load about 10 s after it. */
     static final String MERGE_WAIT = "A load has ended once no merge has run for this long.";
 
+    static final int LOAD_THREADS = 12;
+
     private static final String META_KEY = "sluice_search_box";
     private static final int LOAD_BULK_SIZE = 1_000;
-    private static final int LOAD_THREADS = 12;
 
     /**
      * @param written how many of the catalog's updates it has, or -1 until it is loaded
@@ -134,6 +135,11 @@ record ShopIndex(Client client, String name) {
     /** Sends the listings as fast as they are taken. */
     static <W> void load(int size, BiFunction<Integer, Integer, List<W>> between, PatientBulks<W> bulks)
             throws InterruptedException, ExecutionException {
+        load(size, between, bulks, LOAD_THREADS);
+    }
+
+    static <W> void load(int size, BiFunction<Integer, Integer, List<W>> between, PatientBulks<W> bulks, int atOnce)
+            throws InterruptedException, ExecutionException {
         AtomicLong next = new AtomicLong();
         Callable<Boolean> loader = () -> {
             for (long from; (from = next.getAndAdd(LOAD_BULK_SIZE)) < size; ) {
@@ -142,8 +148,8 @@ record ShopIndex(Client client, String name) {
             }
             return true;
         };
-        try (ExecutorService threads = Executors.newFixedThreadPool(LOAD_THREADS)) {
-            for (var finished : threads.invokeAll(Collections.nCopies(LOAD_THREADS, loader))) finished.get();
+        try (ExecutorService threads = Executors.newFixedThreadPool(atOnce)) {
+            for (var finished : threads.invokeAll(Collections.nCopies(atOnce, loader))) finished.get();
         }
     }
 

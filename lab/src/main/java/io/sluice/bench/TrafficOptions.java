@@ -99,6 +99,16 @@ final class TrafficOptions {
     @Option(names = "--aimed-searches", description = "More routed searches per second, shared by those shards.")
     double aimedSearches;
 
+    @Option(
+            names = "--search-box",
+            description =
+                    "Searches per second of the index that 'bench search-box' loaded, which also gets its updates."
+                            + " They count as whole-catalog searches.")
+    double searchBox;
+
+    @Option(names = "--search-box-one-of", paramLabel = "SHARDS", description = "As --one-of for 'bench search-box'.")
+    int searchBoxOneOf = 1;
+
     @Option(names = "--markers", description = "Samples of freshness per second.")
     double markers = 10;
 
@@ -180,6 +190,8 @@ final class TrafficOptions {
                 ageingUpdates >= 0 && threads >= 0 && threads <= 256,
                 "--age cannot be negative, and --threads is from 0 to 256");
         require(repricing >= 0 && repricing <= 1e7, "--repricing must be from 0 to 10,000,000");
+        require(searchBox >= 0 && searchBox <= 1e5, "--search-box must be from 0 to 100,000");
+        require(searchBoxOneOf >= 1, "--search-box-one-of must be at least 1");
         require(refresh.isPositive(), "--refresh must be above 0");
         require(
                 duration.toSeconds() >= 1 && duration.toMillisPart() == 0 && warmUp.toMillisPart() == 0,

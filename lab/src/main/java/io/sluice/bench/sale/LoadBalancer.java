@@ -34,9 +34,9 @@ public final class LoadBalancer {
 
         private volatile boolean ready;
 
-        private Backend(ClusterProcess node) {
-            this.name = node.name();
-            this.endpoint = new Endpoint(URI.create(node.url()));
+        private Backend(String name, Endpoint endpoint) {
+            this.name = name;
+            this.endpoint = endpoint;
         }
     }
 
@@ -45,8 +45,23 @@ public final class LoadBalancer {
     private volatile List<Backend> pool = List.of();
 
     public LoadBalancer(List<ClusterProcess> nodes, boolean leastBusy) {
-        this.all = nodes.stream().map(Backend::new).toList();
+        this(
+                leastBusy,
+                nodes.stream()
+                        .map(node -> new Backend(node.name(), new Endpoint(URI.create(node.url()))))
+                        .toList());
+    }
+
+    private LoadBalancer(boolean leastBusy, List<Backend> all) {
+        this.all = all;
         this.leastBusy = leastBusy;
+    }
+
+    /** For nodes that are known only by their addresses. */
+    public static LoadBalancer of(List<Endpoint> nodes) {
+        return new LoadBalancer(
+                false,
+                nodes.stream().map(node -> new Backend(node.toString(), node)).toList());
     }
 
     /** One event loop makes all the checks. */
