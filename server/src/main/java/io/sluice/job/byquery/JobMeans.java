@@ -62,7 +62,7 @@ public record JobMeans(
         // A router sends one request's batches for a shard in turn, and each waits for the log.
         List<CompletableFuture<WriteRouter.Results>> sent = gets.stream()
                 .gather(Gatherers.windowFixed(GETS_PER_REQUEST))
-                .map(some -> router.execute(some, WriteRouter.Refresh.NO, HoldLimit.FOR_READS, claim))
+                .map(some -> router.execute(some, WriteRouter.Refresh.NO, HoldLimit.forReads(), claim))
                 .toList();
         List<Outcome> found = sent.stream()
                 .flatMap(results -> Failures.await(results).outcomes().stream())

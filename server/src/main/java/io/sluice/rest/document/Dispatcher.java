@@ -164,7 +164,7 @@ final class Dispatcher {
 
     CompletableFuture<Token> get(List<GetRequest> gets, boolean refreshFirst, MemoryClaim memory) {
         Function<List<Item>, CompletableFuture<WriteRouter.Results>> read =
-                items -> router.execute(items, Refresh.NO, HoldLimit.FOR_READS, memory);
+                items -> router.execute(items, Refresh.NO, HoldLimit.forReads(), memory);
         return get(
                 gets,
                 resolver.forOneRequest()::single,

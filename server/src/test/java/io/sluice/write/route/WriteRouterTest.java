@@ -45,6 +45,7 @@ import io.sluice.write.message.WriteEnvelope;
 import io.sluice.write.primary.Primaries;
 import io.sluice.write.route.WriteRouter.Refresh;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -313,6 +314,27 @@ class WriteRouterTest {
         var refresh = router.refresh(List.of(catalog.index()));
         assertThat(steps).isNotEmpty();
         refresh.join();
+    }
+
+    @Test
+    void whatAGetHasFoundLeavesTheHeapWithItsAnswer() throws Exception {
+        send(index("x", "{}")).join();
+        WeakReference<Outcome> found = get("x");
+        // A pool's thread may keep its last task.
+        get("y");
+        await(() -> {
+            System.gc();
+            return found.refersTo(null);
+        });
+    }
+
+    private WeakReference<Outcome> get(String id) {
+        var get = new Operation(id, null, WriteCondition.NONE, new Operation.Get(true));
+        var items = List.of(WriteRouter.Item.of(catalog.index(), get));
+        return new WeakReference<>(router.execute(items, Refresh.NO, HoldLimit.forReads(), MemoryClaim.uncounted())
+                .join()
+                .outcomes()
+                .getFirst());
     }
 
     @Test
