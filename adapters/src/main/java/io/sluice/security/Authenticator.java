@@ -2,6 +2,7 @@ package io.sluice.security;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.sluice.access.Refusals;
 import io.sluice.error.SluiceException;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
@@ -61,13 +62,14 @@ public final class Authenticator implements AutoCloseable {
                 || header.length() > MAX_HEADER_LENGTH
                 || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
             return CompletableFuture.failedFuture(
-                    unauthorized("this cluster needs a user name and password, sent by basic authentication"));
+                    Refusals.unauthorized(
+                            "this cluster needs a user name and password, sent by basic authentication, or an API key or a bearer token"));
         }
         try {
             Known now = known;
             return now.verdicts()
                     .get(header, (_, _) -> verify(now.users(), header, address))
-                    .thenApply(user -> user.orElseThrow(() -> unauthorized("wrong user name or password")));
+                    .thenApply(user -> user.orElseThrow(() -> wrongPassword(now.users(), header)));
         } catch (RejectedExecutionException e) {
             return CompletableFuture.failedFuture(
                     SluiceException.rejected("too many new passwords from this address are waiting to be checked"));
@@ -93,8 +95,10 @@ public final class Authenticator implements AutoCloseable {
         }
     }
 
-    private static SluiceException unauthorized(String reason) {
-        return new SluiceException(401, "security_exception", reason);
+    /** The name is only for the audit log, and only if a user has it, since people type passwords in its place. */
+    private static SluiceException wrongPassword(Users users, String header) {
+        String name = decode(header).split(":", 2)[0];
+        return new WrongPasswordException(users.has(name) ? name : null);
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The folder that {@code sluice secure} writes. A file is read when it is asked for, so each machine needs only the
@@ -27,6 +28,7 @@ public record Security(Path directory) {
     static final String USERS = "users";
     static final String PASSWORDS = "passwords";
     static final String STORE_KEYS = "store-keys";
+    static final String JWT = "jwt.json";
 
     public Security {
         directory = directory.toAbsolutePath();
@@ -59,6 +61,15 @@ public record Security(Path directory) {
             if (users.isEmpty()) throw new IllegalArgumentException(directory.resolve(USERS) + " has no users");
             load.accept(users);
         });
+    }
+
+    /** The file is optional, and the consumer is given null while there is none. */
+    public FileWatch watchJwt(Consumer<@Nullable JwtSettings> load) {
+        Path file = directory.resolve(JWT);
+        return new FileWatch(
+                List.of(file),
+                () -> load.accept(
+                        Files.exists(file) ? JwtSettings.parse(text(file).getBytes(StandardCharsets.UTF_8)) : null));
     }
 
     /** Trusts the cluster's authority and no other. */

@@ -1,5 +1,6 @@
 package io.sluice.catalog;
 
+import io.sluice.access.Keyring;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Pin;
 import io.sluice.schema.Tag;
@@ -15,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  * one changes. Below that level, a change that sets any of them is refused.
  *
  * @param pins those that are stored as such, at most one for each holder. {@link CatalogPins} adds the rest.
+ * @param access null while there are no keys or roles
  */
 public record CatalogExtensions(
         @Tag(value = 1, critical = true) List<Pin> pins,
         @Tag(value = 2, critical = true) List<Attachment> attachments,
+        @Tag(value = 9, critical = true) @Nullable Keyring access,
         UnknownFields unknown) {
-    public static final CatalogExtensions NONE = new CatalogExtensions(List.of(), List.of(), UnknownFields.NONE);
+    public static final CatalogExtensions NONE = new CatalogExtensions(List.of(), List.of(), null, UnknownFields.NONE);
 
     private static final int MAX_ATTACHMENTS = 1_000;
 
@@ -43,7 +46,15 @@ public record CatalogExtensions(
     }
 
     private CatalogExtensions withPins(Stream<Pin> next) {
-        return new CatalogExtensions(next.toList(), attachments, unknown);
+        return new CatalogExtensions(next.toList(), attachments, access, unknown);
+    }
+
+    public Keyring keyring() {
+        return access == null ? Keyring.EMPTY : access;
+    }
+
+    public CatalogExtensions with(Keyring next) {
+        return new CatalogExtensions(pins, attachments, next.equals(Keyring.EMPTY) ? null : next, unknown);
     }
 
     public @Nullable Attachment attachment(String kind, String name) {
@@ -73,6 +84,6 @@ public record CatalogExtensions(
     }
 
     CatalogExtensions withAttachments(List<Attachment> next) {
-        return new CatalogExtensions(pins, next, unknown);
+        return new CatalogExtensions(pins, next, access, unknown);
     }
 }

@@ -1,10 +1,12 @@
 package io.sluice.indices;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.error.SluiceException;
+import io.sluice.schema.Tag;
 import io.sluice.source.Wildcards;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,6 +18,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names, aliases, wildcards and {@code -exclusions}, with the options that say what may be missing.
@@ -23,13 +26,15 @@ import java.util.stream.Stream;
  * @param parts none for every index
  * @param expandOpen whether wildcards match open indices
  * @param expandClosed whether they match closed ones
+ * @param scope what its sender may reach, or null for everything. A name beyond it is refused, and a wildcard passes over it
  */
 public record IndexExpression(
         List<String> parts,
         boolean ignoreUnavailable,
         boolean allowNoIndices,
         boolean expandOpen,
-        boolean expandClosed) {
+        boolean expandClosed,
+        @Tag(value = 1, critical = true) @Nullable Scope scope) {
     public static final IndexExpression EVERYTHING = lenient(List.of());
 
     /** Each is compared with every index and alias. */
@@ -44,6 +49,15 @@ public record IndexExpression(
             throw SluiceException.illegalArgument(
                     "a request may name its indices with at most " + MAX_PATTERNS + " wildcards and exclusions");
         parts = parts.isEmpty() || parts.equals(List.of("_all")) ? List.of("*") : List.copyOf(parts);
+    }
+
+    public IndexExpression(
+            List<String> parts,
+            boolean ignoreUnavailable,
+            boolean allowNoIndices,
+            boolean expandOpen,
+            boolean expandClosed) {
+        this(parts, ignoreUnavailable, allowNoIndices, expandOpen, expandClosed, null);
     }
 
     public static IndexExpression of(List<String> parts) {
@@ -61,13 +75,20 @@ public record IndexExpression(
     }
 
     public IndexExpression andClosed() {
-        return new IndexExpression(parts, ignoreUnavailable, allowNoIndices, expandOpen, true);
+        return new IndexExpression(parts, ignoreUnavailable, allowNoIndices, expandOpen, true, scope);
+    }
+
+    public IndexExpression within(Scope names) {
+        return names.isAll()
+                ? this
+                : new IndexExpression(parts, ignoreUnavailable, allowNoIndices, expandOpen, expandClosed, names);
     }
 
     /** As {@link #targets}, to read or write documents, which a closed index refuses. */
     List<IndexTarget> openTargets(Catalog catalog) {
         IndexMetadata named = parts.size() == 1 ? catalog.indices().get(parts.getFirst()) : null;
-        if (named != null && !named.closed()) return List.of(new IndexTarget(named, List.of()));
+        if (named != null && !named.closed() && (scope == null || scope.covers(named.name())))
+            return List.of(new IndexTarget(named, List.of()));
         List<IndexTarget> targets = targets(catalog);
         if (ignoreUnavailable)
             return targets.stream().filter(target -> !target.index().closed()).toList();
@@ -121,6 +142,7 @@ public record IndexExpression(
             boolean wildcard = Wildcards.isPattern(name);
             wildcardSeen |= wildcard;
             List<Way> matches = ways(catalog, name);
+            if (scope != null) matches = permitted(scope, name, matches, wildcard || excludes);
             if (wildcard) {
                 matches = matches.stream()
                         .filter(match -> match.index().closed() ? expandClosed : expandOpen)
@@ -146,6 +168,18 @@ public record IndexExpression(
             found.computeIfAbsent(way.index().name(), _ -> new ArrayList<>()).add(way.target());
         if (found.isEmpty() && !allowNoIndices) throw SluiceException.indexNotFound(String.join(",", parts));
         return found.values().stream().map(IndexTarget::union).toList();
+    }
+
+    /** Both the name that is used and the index's own must be the sender's, so that no alias can widen what a sender reaches. */
+    static List<Way> permitted(Scope scope, String name, List<Way> ways, boolean passesOver) {
+        if (passesOver)
+            return ways.stream()
+                    .filter(way ->
+                            scope.covers(way.name()) && scope.covers(way.index().name()))
+                    .toList();
+        scope.require(name);
+        for (Way way : ways) scope.requireBehind(name, way.index().name());
+        return ways;
     }
 
     /** As in OpenSearch, an alias's own name takes away only that alias, and its indices may still be reached in other ways. */
@@ -174,7 +208,7 @@ public record IndexExpression(
                 .map(target -> target.index().name())
                 .toList();
         // An empty list stands for a wildcard, which must then match nothing.
-        return new IndexExpression(names, true, true, false, false);
+        return new IndexExpression(names, true, true, false, false, scope);
     }
 
     /** As {@link #indices}, for changes that an alias must not be able to pass on to its indices, such as deletion. */

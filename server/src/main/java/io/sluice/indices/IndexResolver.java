@@ -1,5 +1,6 @@
 package io.sluice.indices;
 
+import io.sluice.access.Scope;
 import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
@@ -115,6 +116,13 @@ public final class IndexResolver {
         return token == null || known.version() >= token.catalogVersion()
                 ? CompletableFuture.completedFuture(known)
                 : latest();
+    }
+
+    /** Throws a 403 unless the scope covers the name, or all that the pattern can match, and every index that an alias of that name has. */
+    public static void requireWithin(Catalog catalog, String name, Scope scope) {
+        if (scope.isAll()) return;
+        var _ = IndexExpression.permitted(
+                scope, name, Wildcards.isPattern(name) ? List.of() : IndexExpression.ways(catalog, name), false);
     }
 
     public static IndexTarget single(Catalog catalog, String name) {

@@ -21,6 +21,7 @@ import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LocalCopies;
 import io.sluice.indices.IndexResolver;
+import io.sluice.indices.metadata.CatalogEditor;
 import io.sluice.indices.metadata.WildcardDeletes;
 import io.sluice.job.JobService;
 import io.sluice.job.byquery.JobMeans;
@@ -47,10 +48,12 @@ import io.sluice.rest.WaitingServer;
 import io.sluice.rest.admin.AdminEndpoints;
 import io.sluice.rest.admin.cluster.StalenessSetting;
 import io.sluice.rest.admin.rebuild.SwitchedTasks;
+import io.sluice.rest.admin.security.SecurityEndpoints;
 import io.sluice.rest.admin.task.JobTasks;
 import io.sluice.rest.admin.task.SearchTasks;
 import io.sluice.rest.byquery.ByQueryEndpoints;
 import io.sluice.rest.document.DocumentEndpoints;
+import io.sluice.rest.guard.Guard;
 import io.sluice.rest.search.SearchEndpoints;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Scheduler;
@@ -302,7 +305,7 @@ final class Node {
         if (waiting != null) waiting.close();
         server = RestServer.start(
                 vertx,
-                http,
+                http.guardedBy(Guard.of(options.name, catalog, security, options.auditFolder())),
                 routes,
                 meters,
                 () -> !stopping
@@ -376,7 +379,8 @@ final class Node {
                                                 memory),
                                         jobs)
                                 .routes(),
-                        search.routes())
+                        search.routes(),
+                        new SecurityEndpoints(resolver, new CatalogEditor(catalog, writes)).routes())
                 .flatMap(List::stream)
                 .toList();
     }

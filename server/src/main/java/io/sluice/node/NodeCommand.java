@@ -104,6 +104,13 @@ public final class NodeCommand implements Callable<Integer> {
             description = "Let a request delete the indices or snapshots that a pattern matches.")
     boolean wildcardDeletes;
 
+    @Option(
+            names = "--audit-dir",
+            paramLabel = "DIR",
+            description = "Where a node with --security keeps its audit log. Default: audit, in --dir.")
+    @Nullable
+    Path auditDirectory;
+
     @Mixin
     S3Options store;
 
@@ -137,6 +144,10 @@ public final class NodeCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "shutdown"));
         Thread.currentThread().join();
         return 0;
+    }
+
+    Path auditFolder() {
+        return auditDirectory == null ? directory.resolve("audit") : auditDirectory;
     }
 
     String advertisedHost() {

@@ -1,6 +1,7 @@
 package io.sluice.rest;
 
 import io.netty.handler.codec.DecoderException;
+import io.sluice.access.Refusals;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.failure.Errors;
@@ -12,6 +13,8 @@ import io.sluice.load.LoopBacklog;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.metrics.RequestMetrics;
+import io.sluice.rest.guard.Bearers;
+import io.sluice.rest.guard.Guard;
 import io.sluice.security.Authenticator;
 import io.sluice.security.Role;
 import io.sluice.security.User;
@@ -44,7 +47,10 @@ final class Exchange {
     /** How long an answer waits for {@link SocketSweeps}. */
     private static final long SWEEP_MILLIS = 10;
 
-    private static final String OPAQUE_ID = "X-Opaque-Id";
+    /** A key or token is checked again if the body has taken longer. */
+    private static final long SIGN_IN_LASTS_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    static final String OPAQUE_ID = "X-Opaque-Id";
 
     private static final byte[] NO_BODY = new byte[0];
 
@@ -61,6 +67,7 @@ final class Exchange {
     record Services(
             Router router,
             @Nullable Authenticator authenticator,
+            Guard guard,
             MemoryBudget budget,
             Executor workers,
             RequestMetrics metrics,
@@ -82,6 +89,7 @@ final class Exchange {
     private final MemoryClaim memory;
     private final long startNanos = System.nanoTime();
     private final Arrival arrival;
+    private final AuditTrail audit;
     private Stage stage = Stage.AUTHENTICATING;
     private String routeName = "none";
 
@@ -99,6 +107,7 @@ final class Exchange {
         this.context = context;
         this.http = http;
         this.checks = new RequestChecks(http);
+        this.audit = new AuditTrail(services.guard().audit(), services.router(), http);
         this.memory = services.budget().openForArrival();
     }
 
@@ -110,8 +119,7 @@ final class Exchange {
             admit(User.ANYONE);
             return;
         }
-        CompletableFuture<User> user = authenticator.userOf(
-                http.getHeader(HttpHeaders.AUTHORIZATION), http.remoteAddress().host());
+        CompletableFuture<User> user = sender(authenticator);
         if (user.state() == Future.State.SUCCESS) {
             admit(user.join());
             return;
@@ -126,21 +134,39 @@ final class Exchange {
         }));
     }
 
+    private CompletableFuture<User> sender(Authenticator passwords) {
+        String header = http.getHeader(HttpHeaders.AUTHORIZATION);
+        String address = http.remoteAddress().host();
+        Bearers bearers = services.guard().bearers();
+        CompletableFuture<User> bearer = bearers == null ? null : bearers.userOf(header, address);
+        return bearer != null ? bearer : passwords.userOf(header, address);
+    }
+
     private void admit(User user) {
         stage = Stage.READING;
+        audit.onSender(user);
         try {
             Caller caller = new Caller(
                     user.name(),
                     http.remoteAddress().host(),
                     Objects.requireNonNullElse(http.getHeader(OPAQUE_ID), ""));
             RestRequest head = new RestRequest(
-                    http.method().name(), Uris.parameters(http.query()), NO_BODY, memory, user, arrival, caller);
+                    http.method().name(),
+                    Uris.parameters(http.query()),
+                    NO_BODY,
+                    memory,
+                    user,
+                    arrival,
+                    caller,
+                    audit::onDetails);
             presentation = Presentation.of(head);
             Router.Found found = checks.route(services.router());
             Route route = found.route();
             routeName = route.name();
             if (route.unrepeatable()) arrival.forbidRepeating();
-            RequestChecks.requireRole(route, user);
+            audit.onRoute(route);
+            User admitted = services.guard().gate().admit(user, route.name(), route.role(), found.variables());
+            if (user.role() == null) head = head.from(admitted);
             checks.checkParameters(route, head);
             head.params().putAll(found.variables());
             if (route.hasRoom() != null
@@ -216,9 +242,26 @@ final class Exchange {
         leaveReading(Stage.RUNNING);
         if (route.role() != Role.READ) arrival.onWhole();
         services.running().add(this);
-        if (route.role() == Role.WRITE && arrival.seemsToHaveWaited())
+        if (head.user().role() == null && System.nanoTime() - startNanos > SIGN_IN_LASTS_NANOS)
+            signInAgain(route, head, incoming);
+        else if (route.role() == Role.WRITE && arrival.seemsToHaveWaited())
             afterNextPoll(context, () -> dispatch(route, head, incoming));
         else dispatch(route, head, incoming);
+    }
+
+    /** Or a request that was begun early, and sent slowly, could outlast its key's revocation by hours. */
+    private void signInAgain(Route route, RestRequest head, RequestBody incoming) {
+        sender(Objects.requireNonNull(services.authenticator()))
+                .whenComplete((user, failure) -> afterNextPoll(context, () -> {
+                    if (failure != null) {
+                        audit.onSender(null);
+                        refuse(failure);
+                    } else if (user.grants().lackOf(head.user().grants()) != null) {
+                        refuse(Refusals.forbidden("the sender's roles were changed while the request came in"));
+                    } else {
+                        dispatch(route, head, incoming);
+                    }
+                }));
     }
 
     /** The loop reads its sockets between a task and the timers that it sets. */
@@ -245,6 +288,8 @@ final class Exchange {
             if (route.role() == Role.ADMIN && !http.method().equals(HttpMethod.GET))
                 arrival.requireWithin(WriteRouter.MAX_WAIT);
             if (!route.streamsBody()) memory.add(JsonSize.of(request.body()).treeBytes());
+            services.guard().gate().checkBody(request.user(), route.name(), request.body());
+            audit.onBegin(request.body());
             outcome = route.handler().handle(request);
             if (refreshes(route, request)) outcome = outcome.thenCompose(this::afterSweep);
         } catch (RuntimeException | StackOverflowError e) {
@@ -267,7 +312,10 @@ final class Exchange {
     }
 
     private void await(Route route, CompletableFuture<RestResponse> outcome) {
-        outcome.thenApply(response -> claimed(route, presentation.render(route, response, memory)))
+        outcome.thenApply(response -> {
+                    audit.onResult(response);
+                    return claimed(route, presentation.render(route, response, memory));
+                })
                 .whenComplete((response, failure) -> context.runOnContext(_ -> {
                     if (failure == null) deliver(route, response);
                     else refuse(failure);
@@ -329,7 +377,13 @@ final class Exchange {
 
     private void refuse(Throwable failure) {
         boolean abandoned = clientLeft && Failures.unwrap(failure) instanceof CancellationException;
-        answer(abandoned ? RestResponse.empty(499) : presentation.render(Errors.explain(failure)));
+        if (abandoned) {
+            answer(RestResponse.empty(499));
+            return;
+        }
+        SluiceException error = Errors.explain(failure);
+        audit.onFailure(error);
+        answer(presentation.render(error));
     }
 
     /** The rest of a refused body is read and dropped, since closing on a client that is still sending loses the answer. */
@@ -340,6 +394,7 @@ final class Exchange {
         if (body != null) body.discard();
         memory.close();
         services.metrics().record(routeName, answer.status(), System.nanoTime() - startNanos, answer.itemStatuses());
+        audit.onEnd(answer);
         if (clientLeft) return;
         HttpServerResponse response = http.response().setStatusCode(answer.status());
         response.putHeader(HttpHeaders.CONTENT_TYPE, answer.contentType());

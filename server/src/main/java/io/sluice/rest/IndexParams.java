@@ -4,7 +4,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexExpression;
 import java.util.List;
 
-/** Reads an {@link IndexExpression} from a request's path and parameters. */
+/** Reads an {@link IndexExpression} from a request's path and parameters. It reaches only what the sender may. */
 public final class IndexParams {
     /** Declare these on a route that uses this class. No index is throttled, so the last changes nothing. */
     public static final List<String> NAMES =
@@ -25,7 +25,7 @@ public final class IndexParams {
     /** From the {@code index} variable alone. A path such as {@code /,} names no index, and must not be taken to mean them all. */
     public static IndexExpression explicit(RestRequest request) {
         if (request.list("index").isEmpty()) throw SluiceException.invalid("index is missing");
-        return IndexExpression.of(request.list("index"));
+        return IndexExpression.of(request.list("index")).within(request.user().scope());
     }
 
     /** With each option that the request gives in place of the expression's own. */
@@ -36,7 +36,8 @@ public final class IndexParams {
                 request.flag("ignore_unavailable", defaults.ignoreUnavailable()),
                 request.flag("allow_no_indices", defaults.allowNoIndices()),
                 expands(states, "open", defaults.expandOpen()),
-                expands(states, "closed", defaults.expandClosed()));
+                expands(states, "closed", defaults.expandClosed()),
+                request.user().scope().unlessAll());
     }
 
     /** No index is hidden, so {@code hidden} adds nothing. */

@@ -2,7 +2,6 @@ package io.sluice.rest;
 
 import io.sluice.error.SluiceException;
 import io.sluice.security.Role;
-import io.sluice.security.User;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import java.nio.charset.StandardCharsets;
@@ -23,15 +22,6 @@ record RequestChecks(HttpServerRequest http) {
                         405, "illegal_argument_exception", "Incorrect HTTP method" + what + ", allowed: " + allowed);
             }
         };
-    }
-
-    static void requireRole(Route route, User user) {
-        if (user.role().includes(route.role())) return;
-        throw new SluiceException(
-                403,
-                "security_exception",
-                "[" + route.name() + "] needs the " + route.role() + " role, and this user has the " + user.role()
-                        + " role");
     }
 
     void checkParameters(Route route, RestRequest head) {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param params the path's variables and the query's parameters, decoded
  * @param body decompressed and without a byte order mark; empty if there is none
  * @param memory counts the body, and the body as a tree unless it holds documents. A handler adds whatever else it keeps.
+ * @param audit puts a request into the audit log, with some details, although its route is not audited
  */
 public record RestRequest(
         String method,
@@ -31,14 +33,32 @@ public record RestRequest(
         MemoryClaim memory,
         User user,
         Arrival arrival,
-        Caller caller) {
+        Caller caller,
+        Consumer<ObjectNode> audit) {
+
+    /** One that is made on behalf of a client's. */
+    public RestRequest(
+            String method,
+            Map<String, String> params,
+            byte[] body,
+            MemoryClaim memory,
+            User user,
+            Arrival arrival,
+            Caller caller) {
+        this(method, params, body, memory, user, arrival, caller, _ -> {});
+    }
+
     /** One that no client sent. */
     public RestRequest(String method, Map<String, String> params, byte[] body) {
         this(method, params, body, MemoryClaim.uncounted(), User.ANYONE, Arrival.prompt(), Caller.NONE);
     }
 
     RestRequest withBody(byte[] other) {
-        return new RestRequest(method, params, other, memory, user, arrival, caller);
+        return new RestRequest(method, params, other, memory, user, arrival, caller, audit);
+    }
+
+    RestRequest from(User admitted) {
+        return new RestRequest(method, params, body, memory, admitted, arrival, caller, audit);
     }
 
     public boolean has(String name) {

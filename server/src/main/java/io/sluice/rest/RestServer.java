@@ -9,6 +9,7 @@ import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.metrics.RequestMetrics;
+import io.sluice.rest.guard.Guard;
 import io.sluice.runtime.Scheduler;
 import io.sluice.security.Authenticator;
 import io.sluice.security.FileWatch;
@@ -79,6 +80,7 @@ public final class RestServer implements AutoCloseable {
      * @param security null for plain HTTP with no passwords
      * @param memory the budget that each request counts against
      * @param linger how long an idle connection outlasts the port
+     * @param guard the server closes it
      */
     public record Options(
             String host,
@@ -86,13 +88,28 @@ public final class RestServer implements AutoCloseable {
             @Nullable Security security,
             MemoryBudget memory,
             Duration linger,
-            long maxConnections) {
+            long maxConnections,
+            Guard guard) {
+        public Options(
+                String host,
+                int port,
+                @Nullable Security security,
+                MemoryBudget memory,
+                Duration linger,
+                long maxConnections) {
+            this(host, port, security, memory, linger, maxConnections, Guard.NONE);
+        }
+
         public Options(String host, int port, @Nullable Security security, MemoryBudget memory) {
             this(host, port, security, memory, Duration.ofSeconds(2), MAX_CONNECTIONS);
         }
 
         public Options lingering(Duration time) {
-            return new Options(host, port, security, memory, time, maxConnections);
+            return new Options(host, port, security, memory, time, maxConnections, guard);
+        }
+
+        public Options guardedBy(Guard other) {
+            return new Options(host, port, security, memory, linger, maxConnections, other);
         }
     }
 
@@ -142,8 +159,10 @@ public final class RestServer implements AutoCloseable {
         FunctionCounter.builder("sluice.request.memory.refusals", budget, MemoryBudget::refusals)
                 .register(registry);
         services = new Exchange.Services(
-                new Router(Stream.concat(routes.stream(), Stream.of(metrics)).toList()),
+                new Router(RouteListing.addedTo(
+                        Stream.concat(routes.stream(), Stream.of(metrics)).toList())),
                 users == null ? null : new Authenticator(users),
+                options.guard(),
                 budget,
                 workers,
                 new RequestMetrics(registry),
@@ -309,5 +328,6 @@ public final class RestServer implements AutoCloseable {
         workers.shutdown();
         Authenticator authenticator = services.authenticator();
         if (authenticator != null) authenticator.close();
+        services.guard().close();
     }
 }

@@ -2,6 +2,7 @@ package io.sluice.indices.metadata;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
@@ -138,6 +139,37 @@ public record AliasChanges(List<Action> actions, boolean ofNewIndex) {
         if (given.hasNonNull("is_write_index"))
             options.put("is_write_index", Bodies.flag(given.get("is_write_index"), "is_write_index"));
         return options;
+    }
+
+    /** The same actions on only the indices of that scope. */
+    public AliasChanges within(Scope scope) {
+        return new AliasChanges(
+                actions.stream()
+                        .<Action>map(action -> switch (action) {
+                            case Add add -> new Add(add.indices().within(scope), add.aliases(), add.options());
+                            case Remove remove ->
+                                new Remove(remove.indices().within(scope), remove.patterns(), remove.mustExist());
+                            case RemoveIndex removal ->
+                                new RemoveIndex(removal.indices().within(scope));
+                            case Keep keep -> new Keep(keep.indices().within(scope), keep.aliases());
+                        })
+                        .toList(),
+                ofNewIndex);
+    }
+
+    /** The aliases that it adds or removes, or the patterns for them. */
+    public Stream<String> aliasNames() {
+        return actions.stream()
+                .flatMap(action -> switch (action) {
+                    case Add add -> add.aliases().stream();
+                    case Remove remove ->
+                        remove.patterns().stream()
+                                .filter(pattern -> !pattern.startsWith("-"))
+                                .map(pattern -> pattern.equals("_all") ? "*" : pattern);
+                    case RemoveIndex _ -> Stream.<String>empty();
+                    case Keep keep -> keep.aliases().stream();
+                })
+                .distinct();
     }
 
     public Catalog apply(Catalog before) {

@@ -1,8 +1,10 @@
 package io.sluice.job.byquery;
 
+import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexExpression;
+import io.sluice.indices.IndexResolver;
 import io.sluice.schema.Fixed64;
 import io.sluice.schema.Tag;
 import io.sluice.script.Script;
@@ -56,6 +58,7 @@ public record QueryOrder(
      *
      * @param routing {@code keep}, {@code discard}, or {@code =} and a key
      * @param requiresAlias whether every name that it writes to, those that its script gives too, must be an alias
+     * @param writable the names that its sender may write to, or null for all
      */
     public record Copy(
             String index,
@@ -63,13 +66,15 @@ public record QueryOrder(
             String routing,
             List<String> includes,
             List<String> excludes,
-            @Tag(1) boolean requiresAlias) {
+            @Tag(1) boolean requiresAlias,
+            @Tag(value = 2, critical = true) @Nullable Scope writable) {
         SourceFilter fields() {
             return new SourceFilter(true, includes, excludes);
         }
 
-        /** Throws a 404 if it may not write to that name. */
+        /** Throws a 403 or 404 if it may not write to that name. */
         public void requireAllowed(String name, Catalog catalog) {
+            IndexResolver.requireWithin(catalog, name, Scope.orAll(writable));
             if (requiresAlias && catalog.byAlias(name).isEmpty())
                 throw new SluiceException(
                         404,

@@ -2,7 +2,10 @@ package io.sluice.rest.byquery;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.Grants;
+import io.sluice.access.IndexPrivilege;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.StoredScripts;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexExpression;
@@ -117,7 +120,19 @@ final class OrderParser {
             throw SluiceException.invalid("use _all if you really want to copy from all existing indexes");
         SourceFilter filter = fields == null ? SourceFilter.ALL : SourceFilter.fromJson(fields);
         if (!filter.enabled()) throw SluiceException.invalid("_source:false is not supported in this context");
-        return order(Verb.REINDEX, body, IndexExpression.of(indices), query, batch, copy(dest, filter));
+        IndexExpression from = IndexExpression.of(indices).within(request.user().scope());
+        requireHiddenFieldsSeen(from);
+        return order(Verb.REINDEX, body, from, query, batch, copy(dest, filter));
+    }
+
+    /** A copy has the fields that its source hides from those who may only read it. */
+    private void requireHiddenFieldsSeen(IndexExpression from) {
+        Grants grants = request.user().grants();
+        if (grants.maySeeHiddenFields()) return;
+        for (IndexMetadata index : from.indices(catalog)) {
+            if (index.mappings().has("_source"))
+                grants.scope(IndexPrivilege.WRITE).require(index.name());
+        }
     }
 
     private QueryOrder.Copy copy(JsonOptions dest, SourceFilter fields) {
@@ -139,7 +154,13 @@ final class OrderParser {
             default -> opType.equals("create") ? WriteCondition.Kind.ABSENT : WriteCondition.Kind.NONE;
         };
         var copy = new QueryOrder.Copy(
-                index, condition, routing, fields.includes(), fields.excludes(), request.flag("require_alias", false));
+                index,
+                condition,
+                routing,
+                fields.includes(),
+                fields.excludes(),
+                request.flag("require_alias", false),
+                request.user().grants().scope(IndexPrivilege.WRITE).unlessAll());
         copy.requireAllowed(index, catalog);
         return copy;
     }

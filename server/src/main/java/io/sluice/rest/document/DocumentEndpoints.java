@@ -22,10 +22,12 @@ import org.jspecify.annotations.Nullable;
 public final class DocumentEndpoints {
     private final List<Route> routes = new ArrayList<>();
     private final Dispatcher dispatcher;
+    private final IndexResolver resolver;
 
     public DocumentEndpoints(WriteRouter router, IndexResolver resolver, IndexCreator creator, Schemas schemas) {
+        this.resolver = resolver;
         dispatcher = new Dispatcher(router, resolver, creator, schemas);
-        routes.addAll(new WriteEndpoints(dispatcher).routes());
+        routes.addAll(new WriteEndpoints(dispatcher, resolver).routes());
 
         routes.addAll(new PublishEndpoints(router, resolver).routes());
     }
@@ -48,7 +50,7 @@ public final class DocumentEndpoints {
     }
 
     public List<Route> routes(@Nullable CopyReads copies) {
-        return Stream.concat(routes.stream(), new GetEndpoints(dispatcher, copies).routes().stream())
+        return Stream.concat(routes.stream(), new GetEndpoints(dispatcher, resolver, copies).routes().stream())
                 .toList();
     }
 }

@@ -1,9 +1,11 @@
 package io.sluice.rest.document;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import io.sluice.failure.Errors;
+import io.sluice.indices.IndexResolver;
 import io.sluice.indices.IndexTarget;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.Schemas;
@@ -39,6 +41,9 @@ abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
     /** The mapping's own filter, once the index is known. */
     SourceFilter shownSource = SourceFilter.ALL;
 
+    /** What its sender may reach. */
+    Scope scope = Scope.ALL;
+
     WriteRouter.@Nullable Item item;
 
     @Nullable
@@ -57,8 +62,16 @@ abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
         if (outcome == null) outcome = new Outcome.Failed(cause);
     }
 
+    /** Throws a 403 if its name is not the sender's. Call it before the name is looked up, which could create an index or tell of one. */
+    void confineTo(Scope allowed, Catalog catalog) {
+        scope = allowed;
+        IndexResolver.requireWithin(catalog, Objects.requireNonNull(index), allowed);
+    }
+
     WriteRouter.Item resolve(IndexTarget target, Schemas schemas, Catalog catalog) {
         String named = Objects.requireNonNull(index);
+        // An alias may have moved since the name was checked.
+        scope.requireBehind(named, target.index().name());
         index = target.index().name();
         Schema schema = schemas.of(target.index());
         shownSource = schema.shownSource();

@@ -2,10 +2,12 @@ package io.sluice.rest.document;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.access.Refusals;
 import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import io.sluice.failure.Errors;
 import io.sluice.id.Token;
+import io.sluice.indices.IndexResolver;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
@@ -57,9 +59,11 @@ final class GetEndpoints {
     private record Read(Token seen, CopyReading.Age age) {}
 
     private final Dispatcher dispatcher;
+    private final IndexResolver resolver;
     private final @Nullable CopyReads copies;
 
-    GetEndpoints(Dispatcher dispatcher, @Nullable CopyReads copies) {
+    GetEndpoints(Dispatcher dispatcher, IndexResolver resolver, @Nullable CopyReads copies) {
+        this.resolver = resolver;
         this.dispatcher = dispatcher;
         this.copies = copies;
     }
@@ -165,8 +169,9 @@ final class GetEndpoints {
 
     private CompletableFuture<RestResponse> send(
             List<GetRequest> gets, RestRequest request, Function<Notes, RestResponse> answer) {
-        if (request.flag("hidden_source", false) && !request.user().role().includes(Role.WRITE))
-            throw new SluiceException(403, "security_exception", "[hidden_source] needs the " + Role.WRITE + " role");
+        if (request.flag("hidden_source", false) && !request.user().grants().maySeeHiddenFields())
+            throw Refusals.hidden("[hidden_source]");
+        for (GetRequest get : gets) get.confineTo(request.user().scope(), resolver.cached());
         boolean realtime = gets.getFirst().isRealtime();
         if (request.has("max_staleness")) {
             if (realtime) throw SluiceException.illegalArgument("[max_staleness] needs [realtime=false]");

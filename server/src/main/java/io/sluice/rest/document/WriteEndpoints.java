@@ -1,9 +1,15 @@
 package io.sluice.rest.document;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.IndexPrivilege;
+import io.sluice.access.Scope;
+import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import io.sluice.failure.Errors;
 import io.sluice.id.Token;
+import io.sluice.indices.IndexResolver;
+import io.sluice.json.Json;
 import io.sluice.json.RawJson;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.RestRequest;
@@ -11,6 +17,7 @@ import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.rest.document.WriteRequest.Verb;
 import io.sluice.security.Role;
+import io.sluice.security.User;
 import io.sluice.source.SourceFilter;
 import io.sluice.write.route.HoldLimit;
 import io.sluice.write.route.WriteRouter;
@@ -30,9 +37,16 @@ final class WriteEndpoints {
     private static final List<String> CONDITIONS = List.of("version", "version_type", "if_seq_no", "if_primary_term");
     private static final List<String> SOURCE = List.of("_source", "_source_includes", "_source_excludes");
 
-    private final Dispatcher dispatcher;
+    /** A bulk with so many deletions goes into the audit log. */
+    private static final int MANY_DELETIONS = 1_000;
 
-    WriteEndpoints(Dispatcher dispatcher) {
+    private static final int MAX_AUDITED_NAMES = 100;
+
+    private final Dispatcher dispatcher;
+    private final IndexResolver resolver;
+
+    WriteEndpoints(Dispatcher dispatcher, IndexResolver resolver) {
+        this.resolver = resolver;
         this.dispatcher = dispatcher;
     }
 
@@ -95,8 +109,35 @@ final class WriteEndpoints {
             claim.addItem();
             return fromUrl(verb, request, filter);
         });
+        noteManyDeletions(writes, request);
         boolean forced = refresh(request) == Refresh.NOW;
         return send(writes, request, token -> bulkAnswer(writes, forced, startNanos, token, request.memory()));
+    }
+
+    private static void noteManyDeletions(List<WriteRequest> writes, RestRequest request) {
+        if (writes.size() < MANY_DELETIONS) return;
+        List<String> indices = writes.stream()
+                .filter(write -> write.verb() == Verb.DELETE && write.outcome == null)
+                .map(write -> Objects.requireNonNull(write.index))
+                .toList();
+        if (indices.size() < MANY_DELETIONS) return;
+        ObjectNode details = Json.object().put("deletions", indices.size());
+        indices.stream().distinct().limit(MAX_AUDITED_NAMES).forEach(details.putArray("indices")::add);
+        request.audit().accept(details);
+    }
+
+    /** Fails each write that its sender may not make. */
+    private void confine(List<WriteRequest> writes, User user) {
+        if (user.role() != null) return;
+        Scope reading = user.scope().and(user.grants().scope(IndexPrivilege.READ));
+        Catalog catalog = resolver.cached();
+        for (WriteRequest write : writes) {
+            try {
+                if (write.outcome == null) write.confineTo(write.reads() ? reading : user.scope(), catalog);
+            } catch (SluiceException refusal) {
+                write.fail(refusal);
+            }
+        }
     }
 
     private static RestResponse bulkAnswer(
@@ -143,6 +184,7 @@ final class WriteEndpoints {
             List<WriteRequest> writes, RestRequest request, Function<@Nullable Token, RestResponse> answer) {
         // A write is in the remote log before it is acknowledged, however many copies are active.
         if (!request.param("wait_for_active_shards", "all").equals("all")) request.integer("wait_for_active_shards", 1);
+        confine(writes, request.user());
         Token presented = request.token();
         HoldLimit hold = new HoldLimit(
                 request.duration("timeout", WriteRouter.MAX_WAIT),

@@ -73,6 +73,12 @@ final class WriteRequest extends DocumentRequest {
         this.verb = verb;
     }
 
+    /** Whether its answer can tell of what the document held. A script can, by its outcome or its error. */
+    boolean reads() {
+        return action instanceof Operation.Scripted
+                || (verb == Verb.UPDATE && sourceFilter != null && sourceFilter.enabled());
+    }
+
     Verb verb() {
         return verb;
     }

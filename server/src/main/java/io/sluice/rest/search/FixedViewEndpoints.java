@@ -2,6 +2,7 @@ package io.sluice.rest.search;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.Scope;
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexExpression;
@@ -119,7 +120,7 @@ final class FixedViewEndpoints {
                         parameters,
                         body,
                         search -> views.open(kind, parameters.request().user().name(), search, style, keepAliveMillis))
-                .respond(content, outdated -> views.close(FixedViews.idOf(outdated), kind));
+                .respond(content, outdated -> views.close(FixedViews.idOf(outdated), kind, Scope.ALL));
     }
 
     private CompletableFuture<RestResponse> nextPage(RestRequest request) {
@@ -136,7 +137,8 @@ final class FixedViewEndpoints {
                         id,
                         keepAliveMillis,
                         request.flag("rest_total_hits_as_int", false),
-                        request.user().role().includes(Role.WRITE)),
+                        request.user().grants().maySeeHiddenFields(),
+                        request.user().scope()),
                 page -> RestResponse.json(200, page));
     }
 
@@ -168,7 +170,8 @@ final class FixedViewEndpoints {
                 body.flag("ignore_unavailable", inUrl.ignoreUnavailable()),
                 body.flag("allow_no_indices", inUrl.allowNoIndices()),
                 IndexParams.expands(states, "open", inUrl.expandOpen()),
-                IndexParams.expands(states, "closed", inUrl.expandClosed()));
+                IndexParams.expands(states, "closed", inUrl.expandClosed()),
+                inUrl.scope());
         body.finish();
         if (!inBody.equals(inUrl))
             throw SluiceException.illegalArgument(
@@ -219,12 +222,11 @@ final class FixedViewEndpoints {
         });
     }
 
-    /** Those that the user opened, or everybody's for an admin. An id is all that it takes to use or close a view. */
+    /** Those that the user opened, or everybody's for an admin. With its id, any reader of its indices can use or close a view. */
     private CompletableFuture<List<FixedViews.Description>> all(Kind kind, User user) {
         return views.list(kind)
                 .thenApply(open -> open.stream()
-                        .filter(view ->
-                                user.role() == Role.ADMIN || view.owner().equals(user.name()))
+                        .filter(view -> user.isAdmin() || view.owner().equals(user.name()))
                         .toList());
     }
 
@@ -237,7 +239,7 @@ final class FixedViewEndpoints {
                 : CompletableFuture.completedFuture(ids);
         return named.thenCompose(all -> {
             Map<String, CompletableFuture<Boolean>> calls = new LinkedHashMap<>();
-            all.forEach(id -> calls.computeIfAbsent(id, _ -> views.close(id, kind)));
+            all.forEach(id -> calls.computeIfAbsent(id, _ -> views.close(id, kind, user.scope())));
             return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
                     .thenApply(_ -> {
                         Map<String, Boolean> closed = new LinkedHashMap<>();

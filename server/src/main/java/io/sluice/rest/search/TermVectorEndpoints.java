@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
 import io.sluice.failure.Errors;
+import io.sluice.indices.IndexResolver;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.json.JsonSize;
@@ -79,6 +80,8 @@ record TermVectorEndpoints(Searches searches) {
                                 .put("field", ""));
         var search = new SearchBody(Json.toBytes(body));
         String index = indexOf(entry, request);
+        IndexResolver.requireWithin(
+                searches.resolver().cached(), index, request.user().scope());
         SearchParameters asked = new SearchParameters(request)
                 .inner(index, entry.path("routing").asText(request.param("routing")), search.bytes());
         return Cancellable.then(

@@ -1,5 +1,7 @@
 package io.sluice.search.view;
 
+import io.sluice.access.Refusals;
+import io.sluice.access.Scope;
 import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterView;
@@ -110,9 +112,9 @@ public final class FixedViews {
         handle(NEXT_PAGE, message -> {
             NextPage request = Records.fromBytes(message, NextPage.class);
             OpenView scroll = find(request.id(), Kind.SCROLL);
+            scroll.requireWithin(request.scope());
             if (!request.maySeeHidden() && scroll.showsHiddenSource())
-                throw new SluiceException(
-                        403, "security_exception", "a scroll with [hidden_source] needs the write role");
+                throw Refusals.hidden("a scroll with [hidden_source]");
             MemoryClaim memory = ledger.requests().open();
             return memory.closeAfter(scroll.nextPage(
                     answers, request.afterPage(), request.keepAliveMillis(), request.totalAsInt(), memory));
@@ -133,6 +135,8 @@ public final class FixedViews {
         handleNotice(SEARCHED, id -> find(id, Kind.POINT_IN_TIME).endSearch());
         handle(CLOSE, message -> {
             Close request = Records.fromBytes(message, Close.class);
+            OpenView view = open.get(request.id());
+            if (view != null) view.requireWithin(request.scope());
             return CompletableFuture.completedFuture(OneField.of(closeHere(request.id(), request.kind())));
         });
         handle(LIST, message -> {
@@ -228,10 +232,10 @@ public final class FixedViews {
 
     /** The JSON of the page after the one that gave this id. */
     public CompletableFuture<byte[]> nextPage(
-            String id, long keepAliveMillis, boolean totalAsInt, boolean maySeeHidden) {
+            String id, long keepAliveMillis, boolean totalAsInt, boolean maySeeHidden, Scope scope) {
         ScrollId scroll = ScrollId.parse(id);
-        byte[] request = Records.toBytes(
-                new NextPage(scroll.view().toString(), scroll.page(), keepAliveMillis, totalAsInt, maySeeHidden));
+        byte[] request = Records.toBytes(new NextPage(
+                scroll.view().toString(), scroll.page(), keepAliveMillis, totalAsInt, maySeeHidden, scope.unlessAll()));
         CompletableFuture<byte[]> made =
                 callHome(id, Kind.SCROLL, NEXT_PAGE, request, scroll.timeout().plus(PAGE_MARGIN));
         return Cancellable.recover(
@@ -280,11 +284,16 @@ public final class FixedViews {
     }
 
     /** Completes with whether it was open. */
-    public CompletableFuture<Boolean> close(String id, Kind kind) {
+    public CompletableFuture<Boolean> close(String id, Kind kind, Scope scope) {
         requireJoined();
         if (!cluster.layout().nodes().containsKey(ViewId.parse(id, kind).home()))
             return CompletableFuture.completedFuture(false);
-        return callHome(id, kind, CLOSE, Records.toBytes(new Close(viewOf(id, kind), kind)), CALL_TIMEOUT)
+        return callHome(
+                        id,
+                        kind,
+                        CLOSE,
+                        Records.toBytes(new Close(viewOf(id, kind), kind, scope.unlessAll())),
+                        CALL_TIMEOUT)
                 .thenApply(reply -> OneField.flag(reply));
     }
 

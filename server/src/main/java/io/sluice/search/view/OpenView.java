@@ -1,5 +1,6 @@
 package io.sluice.search.view;
 
+import io.sluice.access.Scope;
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
 import io.sluice.memory.MemoryClaim;
@@ -132,6 +133,12 @@ final class OpenView {
         if (newKeepAliveMillis >= least) keepAliveMillis = newKeepAliveMillis;
         expiresNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(keepAliveMillis);
         return FixedViews.lease(id, keepAliveMillis, timeout);
+    }
+
+    /** An id may leak, so it opens nothing that its bearer could not search. */
+    void requireWithin(@Nullable Scope scope) {
+        if (scope != null)
+            shards.forEach(shard -> scope.requireBehind("the id", shard.index().name()));
     }
 
     boolean showsHiddenSource() {

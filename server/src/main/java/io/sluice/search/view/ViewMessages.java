@@ -1,5 +1,6 @@
 package io.sluice.search.view;
 
+import io.sluice.access.Scope;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.schema.Appended;
@@ -16,7 +17,13 @@ import org.jspecify.annotations.Nullable;
 final class ViewMessages {
     private ViewMessages() {}
 
-    record NextPage(String id, long afterPage, long keepAliveMillis, boolean totalAsInt, boolean maySeeHidden) {}
+    record NextPage(
+            String id,
+            long afterPage,
+            long keepAliveMillis,
+            boolean totalAsInt,
+            boolean maySeeHidden,
+            @Tag(value = 1, critical = true) @Nullable Scope scope) {}
 
     /** The alias is one to look up among those of the view's opening, or {@link OpeningAliases#ALL}. */
     record BeginSearch(
@@ -33,7 +40,10 @@ final class ViewMessages {
             boolean mixesSortTypes,
             @Tag(1) @Appended @Nullable OpeningAliases aliases) {}
 
-    record Close(String id, FixedViews.Kind kind) {}
+    record Close(
+            String id,
+            FixedViews.Kind kind,
+            @Tag(value = 1, critical = true) @Nullable Scope scope) {}
 
     record ListViews(FixedViews.Kind kind) {}
 

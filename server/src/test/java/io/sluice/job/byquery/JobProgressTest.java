@@ -60,6 +60,6 @@ class JobProgressTest {
 
     private static QueryOrder.Copy copy(boolean requiresAlias) {
         return new QueryOrder.Copy(
-                "copy", WriteCondition.Kind.ABSENT, "keep", List.of("a"), List.of("b"), requiresAlias);
+                "copy", WriteCondition.Kind.ABSENT, "keep", List.of("a"), List.of("b"), requiresAlias, null);
     }
 }

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -98,13 +99,17 @@ final class ElectedNode implements MemberHost {
 
     /** Changes the catalog, and completes with the version that did once the REST API would acknowledge it. */
     CompletableFuture<Long> changeCatalog() {
-        SimFibers fibers = sized.fibers;
         ShardId change = new ShardId("change", site.world().random().nextInt(1 << 29));
+        return changeCatalog(old -> new Catalog(old.clusterUuid(), old.version(), old.indices(), List.of(change)));
+    }
+
+    CompletableFuture<Long> changeCatalog(UnaryOperator<Catalog> change) {
+        SimFibers fibers = sized.fibers;
         long[] version = new long[1];
         return fibers.supply(() -> {
             CatalogService.Change told = fibers.await(catalog.update(old -> {
                 version[0] = old.version() + 1;
-                return new Catalog(old.clusterUuid(), old.version(), old.indices(), List.of(change));
+                return change.apply(old);
             }));
             while (true) {
                 if (told.acknowledged() && told.missesAbsent()) fibers.sleep(SafetyTimes.CATALOG_LEASE);

@@ -1,6 +1,7 @@
 package io.sluice.rest.admin.cluster;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.ClusterPrivilege;
 import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
@@ -69,6 +70,8 @@ public final class HealthEndpoint {
         return Cancellable.map(watch.await(indices, wanted, ChangeRequests.timeout(request)), health -> {
             boolean timedOut = !wanted.test(health);
             ObjectNode json = describe(health, level).put("timed_out", timedOut);
+            // They may name any index.
+            if (!request.user().grants().has(ClusterPrivilege.MONITOR)) json.remove("problems");
             Duration limit = staleness.limit();
             if (limit != null) json.put(SettingsEndpoints.STALENESS, SettingsEndpoints.text(limit));
             if (!allExist.test(health)) json.put("status", Status.RED.toString());

@@ -2,6 +2,8 @@ package io.sluice.rest.admin.indices;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.Scope;
+import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.indices.IndexResolver;
 import io.sluice.indices.metadata.AliasChanges;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /** Reading and changing aliases. The calls for a single alias are short forms of {@code _aliases}. */
 public final class AliasEndpoints {
@@ -80,8 +83,14 @@ public final class AliasEndpoints {
         return edit(request, new AliasChanges(List.of(AliasChanges.remove(action))));
     }
 
-    private CompletableFuture<RestResponse> edit(RestRequest request, AliasChanges changes) {
-        return ChangeRequests.edit(editor, request, new Narrowing(changes::apply, changes::repeated));
+    private CompletableFuture<RestResponse> edit(RestRequest request, AliasChanges asked) {
+        Scope scope = request.user().scope();
+        AliasChanges changes = asked.within(scope);
+        UnaryOperator<Catalog> change = catalog -> {
+            changes.aliasNames().forEach(alias -> IndexResolver.requireWithin(catalog, alias, scope));
+            return changes.apply(catalog);
+        };
+        return ChangeRequests.edit(editor, request, new Narrowing(change, changes::repeated));
     }
 
     private CompletableFuture<RestResponse> get(RestRequest request) {

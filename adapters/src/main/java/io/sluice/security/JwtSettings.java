@@ -1,0 +1,63 @@
+package io.sluice.security;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
+import com.nimbusds.jose.jwk.source.JWKSource;
+import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jose.util.DefaultResourceRetriever;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.json.JsonOptions;
+import java.net.MalformedURLException;
+import java.net.URI;
+import java.text.ParseException;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The file {@code jwt.json}, which says whose tokens are accepted.
+ *
+ * @param rolesClaim the name of the claim that lists roles, or a JSON pointer to it
+ */
+public record JwtSettings(String issuer, String audience, String rolesClaim, JWKSource<SecurityContext> keys) {
+    private static final int FETCH_TIMEOUT_MILLIS = 3_000;
+    private static final int MAX_FETCHED_BYTES = 256 << 10;
+
+    /** How long the keys that were fetched last go on counting while their address fails. */
+    private static final Duration OUTAGE_ENDURED = Duration.ofHours(1);
+
+    static JwtSettings parse(byte[] json) {
+        JsonOptions file = new JsonOptions(Json.parse(json), Security.JWT, SluiceException::illegalArgument);
+        String issuer = file.requireText("issuer");
+        String audience = file.requireText("audience");
+        String rolesClaim = file.text("roles_claim", "roles");
+        String url = file.text("jwks_url");
+        JsonNode inline = file.get("jwks");
+        file.finish();
+        try {
+            if (url != null && inline == null) return new JwtSettings(issuer, audience, rolesClaim, fetchedFrom(url));
+            if (url != null || inline == null) throw file.error("needs either [jwks_url] or [jwks]");
+            JWKSet keys = JWKSet.parse(inline.toString()).toPublicJWKSet();
+            if (keys.isEmpty()) throw file.error("has no public key in [jwks]");
+            return new JwtSettings(issuer, audience, rolesClaim, new ImmutableJWKSet<>(keys));
+        } catch (ParseException | MalformedURLException | IllegalArgumentException e) {
+            throw file.error("does not give the issuer's keys: " + e.getMessage());
+        }
+    }
+
+    private static JWKSource<SecurityContext> fetchedFrom(String url) throws MalformedURLException {
+        URI uri = URI.create(url);
+        boolean loopback = List.of("localhost", "127.0.0.1", "[::1]").contains(String.valueOf(uri.getHost()));
+        if (!"https".equals(uri.getScheme()) && !(loopback && "http".equals(uri.getScheme())))
+            throw new MalformedURLException("[jwks_url] must be an https address");
+        return JWKSourceBuilder.<SecurityContext>create(
+                        uri.toURL(),
+                        new DefaultResourceRetriever(FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_FETCHED_BYTES))
+                // That would need a thread, and closing.
+                .refreshAheadCache(false)
+                .outageTolerant(OUTAGE_ENDURED.toMillis())
+                .build();
+    }
+}
