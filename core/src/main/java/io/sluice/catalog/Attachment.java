@@ -45,6 +45,11 @@ public record Attachment(
         return Keys.attachment(tag);
     }
 
+    /** The same object, which is not uploaded again if it has been. */
+    public Attachment renamed(String otherKind, String otherName) {
+        return new Attachment(otherKind, otherName, tag, bytes, object);
+    }
+
     Attachment uploadedAs(long newTag) {
         return new Attachment(kind, name, newTag, bytes, null);
     }

@@ -73,9 +73,9 @@ public record CatalogExtensions(
         }
         if (all.size() > MAX_ATTACHMENTS
                 || all.stream().mapToLong(Attachment::bytes).sum() > MAX_ATTACHED_BYTES)
-            throw SluiceException.illegalArgument(
-                    "a cluster may store " + MAX_ATTACHMENTS + " objects such as ranking models, with "
-                            + (MAX_ATTACHED_BYTES >> 20) + " MB in all once compressed. Delete some");
+            throw SluiceException.illegalArgument("a cluster may store " + MAX_ATTACHMENTS
+                    + " objects such as ranking models, synonyms sets and search templates, with "
+                    + (MAX_ATTACHED_BYTES >> 20) + " MB in all once compressed. Delete some");
         return withAttachments(all);
     }
 

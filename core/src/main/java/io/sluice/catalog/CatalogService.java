@@ -1,5 +1,6 @@
 package io.sluice.catalog;
 
+import io.sluice.binary.CorruptDataException;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.SafetyTimes;
 import io.sluice.shard.Freshness;
@@ -56,6 +57,13 @@ public interface CatalogService {
                 .filter(each -> each.tag() == tag)
                 .findAny()
                 .map(Attachment::object));
+    }
+
+    /** The content of one that the catalog names. It is unpacked on a thread that may take a while. */
+    default CompletableFuture<byte[]> contentOf(Attachment attachment) {
+        return attachment(attachment.tag())
+                .thenApplyAsync(object -> Attachment.contentOf(object.orElseThrow(
+                        () -> new CorruptDataException(attachment.key() + " is missing from the bucket"))));
     }
 
     /**

@@ -13,7 +13,11 @@ public record GlobalState(
 
     public static GlobalState of(Catalog catalog) {
         return new GlobalState(
-                catalog.scripts(), catalog.templates(), catalog.extensions().attachments());
+                catalog.scripts(),
+                catalog.templates(),
+                catalog.extensions().attachments().stream()
+                        .filter(each -> !each.kind().equals(SynonymSets.STAGED))
+                        .toList());
     }
 
     /** With the objects of its attachments. For fibers only. */

@@ -16,6 +16,7 @@ import io.sluice.catalog.GlobalState;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.SnapshotEntry;
+import io.sluice.catalog.SynonymSets;
 import io.sluice.cluster.ClusterView;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Keys;
@@ -146,8 +147,16 @@ public final class Snapshots {
                         Objects.requireNonNull(pinned.get(index.uuid()))))
                 .toList();
         GlobalState global = GlobalState.of(latest);
-        SnapshotContent content = new SnapshotContent(
-                held, withGlobalState || global.isEmpty() ? global.readWhole(requestsFor(job)) : null);
+        SnapshotContent content = withGlobalState || global.isEmpty()
+                ? new SnapshotContent(held, global.readWhole(requestsFor(job)))
+                : new SnapshotContent(
+                        held,
+                        null,
+                        held.stream()
+                                .flatMap(index -> SynonymSets.usedBy(index.metadata(), latest).stream())
+                                .distinct()
+                                .map(set -> set.readWhole(requestsFor(job)))
+                                .toList());
         requestsFor(job).putWhole(Keys.snapshot(job.id()), BlobStore.Body.of(fibers.call(content::encode)));
         PinList.store(fibers, requestsFor(job), job.id(), content);
     }

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
@@ -26,6 +27,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ public final class Schemas {
 
     private final Supplier<Catalog> catalog;
     private final FieldsInUse inUse;
+    private final LiveSynonyms synonyms;
     /** Those of hundreds of wide indices must give way when the heap runs short. */
     private final ConcurrentMap<String, SoftReference<Compiled>> byUuid = new ConcurrentHashMap<>();
 
@@ -58,12 +61,30 @@ public final class Schemas {
     private final ConcurrentMap<String, Weighed> weighedByUuid = new ConcurrentHashMap<>();
 
     public Schemas(CatalogService catalog) {
-        this(catalog::current, MemoryLedger.forWholeHeap());
+        this(catalog, MemoryLedger.forWholeHeap());
     }
 
+    public Schemas(CatalogService catalog, MemoryLedger memory) {
+        this(catalog::current, catalog::attachment, memory);
+    }
+
+    /** One that can read no set of synonyms. */
     public Schemas(Supplier<Catalog> catalog, MemoryLedger memory) {
+        this(catalog, _ -> CompletableFuture.completedFuture(Optional.empty()), memory);
+    }
+
+    private Schemas(
+            Supplier<Catalog> catalog,
+            LongFunction<CompletableFuture<Optional<byte[]>>> attachments,
+            MemoryLedger memory) {
         this.catalog = catalog;
         this.inUse = new FieldsInUse(memory);
+        this.synonyms = new LiveSynonyms(this, catalog, attachments, memory);
+    }
+
+    /** A query must be compiled by the schema that this gives, which has the index's sets of synonyms. */
+    public LiveSynonyms synonyms() {
+        return synonyms;
     }
 
     /** The schema of exactly this version of an index. */

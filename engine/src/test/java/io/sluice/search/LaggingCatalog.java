@@ -8,6 +8,7 @@ import io.sluice.shard.Freshness;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -68,6 +69,11 @@ public final class LaggingCatalog implements CatalogService {
     @Override
     public CompletableFuture<Definition> definition(String indexUuid, Definition.Id id) {
         return CompletableFuture.failedFuture(new UnsupportedOperationException("no log is replayed"));
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> attachment(long tag) {
+        return latest.attachment(tag);
     }
 
     @Override

@@ -180,7 +180,7 @@ final class Node {
                 this::audience,
                 new Retirement(fibers, bucket, this::witnessedSlots)::retire);
         CatalogAccount.open(catalog, ledger, ForkJoinPool.commonPool());
-        Schemas schemas = new Schemas(catalog::current, ledger);
+        Schemas schemas = new Schemas(catalog, ledger);
         DiskWatchdog diskWatchdog = new DiskWatchdog();
         fibers.start(() -> diskWatchdog.watch(fibers, disk::makeAndDropFile));
         StatusCache status = new StatusCache(

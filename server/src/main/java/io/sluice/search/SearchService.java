@@ -96,6 +96,7 @@ public final class SearchService implements AutoCloseable {
         repeat(peers::pingSilentNodes);
         repeat(fixedViews::closeExpired);
         repeat(local::closeExpiredViews);
+        repeat(() -> schemas.synonyms().tend(local::heldLeases));
         repeat(() -> counts().forget(shard -> catalog.current().byUuid(shard.indexUuid()) == null));
         OrphanedLeases orphans = new OrphanedLeases(cluster, transport, fixedViews::livesHere, local::release);
         repeat(OrphanedLeases.INTERVAL, () -> orphans.review(local.heldLeases()));

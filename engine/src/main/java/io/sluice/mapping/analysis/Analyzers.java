@@ -1,6 +1,7 @@
 package io.sluice.mapping.analysis;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.catalog.SynonymSets;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
@@ -45,6 +46,8 @@ public final class Analyzers {
     private final int maxNgramDiff;
     private final int maxShingleDiff;
     private final Edition edition;
+    private final SynonymSource synonyms;
+    private final Set<String> synonymSets;
     private final Map<String, Analyzer> analyzers = new HashMap<>();
     private final Map<String, Integer> positionGaps = new HashMap<>();
     private final Map<String, Analyzer> normalizers = new HashMap<>();
@@ -59,6 +62,13 @@ public final class Analyzers {
 
     /** Builds everything in an index's {@code analysis} settings, so that a mistake is found when it is made. */
     public Analyzers(JsonNode settings, int maxNgramDiff, int maxShingleDiff, Edition edition) {
+        this(settings, maxNgramDiff, maxShingleDiff, edition, SynonymSource.NONE);
+    }
+
+    private Analyzers(
+            JsonNode settings, int maxNgramDiff, int maxShingleDiff, Edition edition, SynonymSource synonyms) {
+        this.synonyms = synonyms;
+        this.synonymSets = SynonymSets.namedIn(settings);
         this.settings = settings;
         this.maxNgramDiff = maxNgramDiff;
         this.maxShingleDiff = maxShingleDiff;
@@ -66,13 +76,32 @@ public final class Analyzers {
         JsonOptions sections = options(settings, "[analysis]");
         define(sections, "char_filter", (name, _) -> charFilter(Json.MAPPER.valueToTree(name)));
         define(sections, "tokenizer", (name, _) -> tokenizer(Json.MAPPER.valueToTree(name)));
-        define(sections, "filter", (name, _) -> filter(Json.MAPPER.valueToTree(name), Chain.WHITESPACE));
+        define(sections, "filter", (name, _) -> {
+            JsonNode reference = Json.MAPPER.valueToTree(name);
+            // This only looks for mistakes in such a filter, and the analyzers without the sets have done that.
+            if (synonyms.equals(SynonymSource.NONE) || !TokenFilters.readsThroughChain(definition("filter", reference)))
+                filter(reference, Chain.WHITESPACE);
+        });
         define(sections, "analyzer", (name, options) -> analyzers.put(name, analyzer(name, options)));
         define(sections, "normalizer", (name, options) -> normalizers.put(name, normalizer(options)));
         sections.finish();
         if (analyzers.containsKey("default")) requireForIndexing("default", SluiceException::illegalArgument);
         built.keySet().removeIf(use -> use.before() != null);
         complete = true;
+    }
+
+    /** The names of the sets of synonyms that the settings name. They are empty but in the result of {@link #with}. */
+    public Set<String> synonymSets() {
+        return synonymSets;
+    }
+
+    /** Compiles everything again, which takes seconds for a large set. */
+    public Analyzers with(SynonymSource sets) {
+        return new Analyzers(settings, maxNgramDiff, maxShingleDiff, edition, sets);
+    }
+
+    public Edition edition() {
+        return edition;
     }
 
     /** The same analysis with no {@link AnalysisMeter}, for a text that has been measured, and must not be refused half-way. */
@@ -105,9 +134,18 @@ public final class Analyzers {
         return analyzer;
     }
 
+    /** One that makes the same of a text for as long as the index lives. */
+    public Analyzer requireFixed(String name, Function<String, SluiceException> failure) {
+        Analyzer analyzer = requireAnalyzer(name, failure);
+        if (Trait.UPDATEABLE.isOf(analyzer))
+            throw failure.apply("analyzer [" + name + "] cannot index documents, since its [synonyms_set] may change."
+                    + " Use it as a [search_analyzer]");
+        return analyzer;
+    }
+
     /** An index that is older than this rule must still open. */
     public Analyzer requireForIndexing(String name, Function<String, SluiceException> failure) {
-        Analyzer analyzer = requireAnalyzer(name, failure);
+        Analyzer analyzer = requireFixed(name, failure);
         if (edition.includes(Edition.SINCE_0_6) && Trait.JOINS_SYNONYMS.isOf(analyzer))
             throw failure.apply("analyzer [" + name + "] cannot index documents: [cjk_bigram] or shingles without"
                     + " unigrams follow its synonyms and would mix their words, so that searches miss documents."
@@ -192,6 +230,9 @@ public final class Analyzers {
     }
 
     private Chain.Filter filter(JsonNode reference, Chain before) {
+        if (reference.has(SynonymSets.OPTION))
+            throw SluiceException.illegalArgument(
+                    "only a named filter in an index's settings may have a [synonyms_set]");
         Edition reading = editionOf(reference);
         boolean dependent = TokenFilters.readsThroughChain(definition("filter", reference));
         return step(
@@ -201,7 +242,7 @@ public final class Analyzers {
                         dependent ? before.forSynonymRules(reading.includes(Edition.SINCE_0_3)) : null),
                 options -> isOneOf(DictionarySteps.FILTERS, options, reference)
                         ? DictionarySteps.filter(options)
-                        : TokenFilters.create(options, before, maxNgramDiff, maxShingleDiff, reading));
+                        : TokenFilters.create(options, before, maxNgramDiff, maxShingleDiff, reading, synonyms));
     }
 
     /** Throws if it is, and this index may not name such a step. */

@@ -1,11 +1,14 @@
 package io.sluice.mapping.analysis;
 
+import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.text.ParseException;
+import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.ObjIntConsumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.synonym.SolrSynonymParser;
 import org.apache.lucene.analysis.synonym.SynonymMap;
@@ -26,13 +29,22 @@ final class SynonymRules extends SolrSynonymParser {
 
     private static final ReentrantLock READING_MANY = new ReentrantLock();
 
+    /** Lucene's parser makes a buffer of 16 KB for each text. */
+    private static final int LINES_AT_ONCE = 64;
+
     private final boolean lenient;
     /** Null unless entries may be read without an earlier {@code synonym_graph}. */
     private final @Nullable Analyzer withoutSynonyms;
     /** Null for a definition that is stored already, and must compile. */
     private final @Nullable AnalysisMeter meter = AnalysisMeter.isRunning() ? AnalysisMeter.current() : null;
 
+    private final SynonymPairs collected = new SynonymPairs();
     private long pairs;
+
+    /** Whether an unusable entry is only noted, as {@link #fault}, where it would end the reading. */
+    private boolean forgiving;
+
+    private @Nullable String fault;
 
     private SynonymRules(boolean expand, boolean lenient, Analyzer analyzer, @Nullable Analyzer withoutSynonyms) {
         super(true, expand, analyzer);
@@ -40,8 +52,17 @@ final class SynonymRules extends SolrSynonymParser {
         this.lenient = lenient;
     }
 
-    /** Releases before 0.3.0 read them through every step as it is, and took each rule whole or not at all. */
-    static SynonymMap read(JsonOptions options, Chain before, Edition edition) {
+    /**
+     * Releases before 0.3.0 read them through every step as it is, and took each rule whole or not at all.
+     *
+     * @param onUnusable null for rules in the settings, which are refused then. A set is stored already, and must compile for any index
+     */
+    static SynonymMap read(
+            List<String> lines,
+            JsonOptions options,
+            Chain before,
+            Edition edition,
+            @Nullable ObjIntConsumer<String> onUnusable) {
         boolean corrected = edition.includes(Edition.SINCE_0_3);
         boolean lenient = options.flag("lenient", false);
         Chain steps = before.forSynonymRules(corrected);
@@ -50,11 +71,17 @@ final class SynonymRules extends SolrSynonymParser {
         try (Analyzer analyzer = analyzerOf(steps);
                 Analyzer withoutSynonyms = others.equals(steps) ? null : analyzerOf(others)) {
             var rules = new SynonymRules(options.flag("expand", true), lenient && corrected, analyzer, withoutSynonyms);
-            for (String rule : options.texts("synonyms")) {
-                try {
-                    rules.parse(new StringReader(rule));
-                } catch (ParseException e) {
-                    if (!lenient) throw options.error("cannot use the rule [" + rule + "]: " + e.getCause());
+            rules.forgiving = onUnusable != null;
+            for (int from = 0; from < lines.size(); from += LINES_AT_ONCE) {
+                int to = Math.min(lines.size(), from + LINES_AT_ONCE);
+                if (rules.faultIn(String.join("\n", lines.subList(from, to))) == null) continue;
+                // A pair that is added twice counts once.
+                for (int at = from; at < to; at++) {
+                    String fault = rules.faultIn(lines.get(at));
+                    if (fault == null || lenient) continue;
+                    if (onUnusable == null)
+                        throw options.error("cannot use the rule [" + lines.get(at) + "]: " + fault);
+                    onUnusable.accept(fault, at + 1);
                 }
             }
             return rules.build();
@@ -65,13 +92,24 @@ final class SynonymRules extends SolrSynonymParser {
         }
     }
 
+    /** Adds the rules of a text. It returns why it has stopped early, or why it has left out an entry though it is not lenient. */
+    private @Nullable String faultIn(String text) throws IOException {
+        fault = null;
+        try {
+            parse(new StringReader(text));
+            return lenient ? null : fault;
+        } catch (ParseException e) {
+            return String.valueOf(e.getCause());
+        }
+    }
+
     private static Analyzer analyzerOf(Chain steps) {
         return AnalysisMeter.isRunning() ? steps.toAnalyzer() : Analyzers.unmetered(steps.toAnalyzer());
     }
 
     @Override
     public SynonymMap build() throws IOException {
-        SynonymMap map = super.build();
+        SynonymMap map = collected.build();
         if (meter != null) meter.releaseBytes(BYTES_FOR_A_PAIR * pairs);
         if (map.fst != null) AnalysisMeter.onCompiled(map.fst.ramBytesUsed() + map.words.ramBytesUsed());
         return map;
@@ -81,9 +119,13 @@ final class SynonymRules extends SolrSynonymParser {
     public CharsRef analyze(String text, CharsRefBuilder reuse) throws IOException {
         try {
             return analyzeAsOneRow(text, reuse);
-        } catch (IllegalArgumentException e) {
-            if (lenient) return UNUSABLE;
-            throw e;
+        } catch (IllegalArgumentException | SluiceException e) {
+            boolean excused = forgiving
+                    ? meter == null || e instanceof IllegalArgumentException
+                    : lenient && e instanceof IllegalArgumentException;
+            if (!excused) throw e;
+            fault = e.getMessage();
+            return UNUSABLE;
         }
     }
 
@@ -105,6 +147,6 @@ final class SynonymRules extends SolrSynonymParser {
             meter.addSteps(STEPS_FOR_A_PAIR);
             meter.addBytes(BYTES_FOR_A_PAIR);
         }
-        if (input.length > 0 && output.length > 0) super.add(input, output, keepInput);
+        if (input.length > 0 && output.length > 0) collected.add(input, output, keepInput);
     }
 }

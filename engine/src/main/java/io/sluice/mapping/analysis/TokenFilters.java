@@ -1,6 +1,7 @@
 package io.sluice.mapping.analysis;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.catalog.SynonymSets;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.Chain.Filter;
 import io.sluice.mapping.analysis.Chain.Kind;
@@ -55,7 +56,13 @@ final class TokenFilters {
     private TokenFilters() {}
 
     /** @param before the steps ahead of this one, which synonym rules go through too */
-    static Filter create(JsonOptions options, Chain before, int maxNgramDiff, int maxShingleDiff, Edition edition) {
+    static Filter create(
+            JsonOptions options,
+            Chain before,
+            int maxNgramDiff,
+            int maxShingleDiff,
+            Edition edition,
+            SynonymSource sets) {
         String type = options.requireText("type");
         return switch (type) {
             case "lowercase" -> LanguageFilters.lowercase(options);
@@ -145,9 +152,11 @@ final class TokenFilters {
                         .with(Trait.SPLITS)
                         .with(Trait.MULTIPLIES)
                         .with(Trait.BRANCHES);
-            case "synonym" -> synonyms(options, before, false, edition).with(Trait.MULTIPLIES);
+            case "synonym" -> synonyms(options, before, false, edition, sets).with(Trait.MULTIPLIES);
             case "synonym_graph" ->
-                synonyms(options, before, true, edition).with(Trait.MULTIPLIES).with(Trait.BRANCHES);
+                synonyms(options, before, true, edition, sets)
+                        .with(Trait.MULTIPLIES)
+                        .with(Trait.BRANCHES);
             default -> {
                 UnaryOperator<TokenStream> normalization = LanguageFilters.normalization(type);
                 if (normalization == null) throw options.error("has the unsupported type [" + type + "]");
@@ -242,14 +251,29 @@ final class TokenFilters {
         }
     }
 
+    private static Filter synonyms(
+            JsonOptions options, Chain before, boolean graph, Edition edition, SynonymSource sets) {
+        if (options.get("synonyms_path") != null)
+            throw options.error("does not support [synonyms_path]; list them in [synonyms], or name a [synonyms_set]");
+        options.onlyDefault("format", "solr");
+        String name = options.text(SynonymSets.OPTION);
+        if (name == null) {
+            options.require("synonyms");
+            if (options.get("updateable") != null) throw options.error("takes [updateable] only with a [synonyms_set]");
+            List<String> rules = options.texts("synonyms");
+            return synonyms(rules, SynonymRules.read(rules, options, before, edition, null), graph);
+        }
+        if (options.get("synonyms") != null) throw options.error("may have [synonyms] or a [synonyms_set], not both");
+        options.onlyDefault("updateable", "true");
+        List<String> rules = sets.read(name).texts();
+        SynonymMap map =
+                SynonymRules.read(rules, options, before, edition, (fault, line) -> sets.onUnusable(name, line, fault));
+        return synonyms(rules, map, graph).with(Trait.UPDATEABLE);
+    }
+
     // OpenSearch's [synonym] is Lucene's deprecated filter, whose positions differ from a flattened graph's.
     @SuppressWarnings("deprecation")
-    private static Filter synonyms(JsonOptions options, Chain before, boolean graph, Edition edition) {
-        if (options.get("synonyms_path") != null)
-            throw options.error("does not support [synonyms_path]; list them in [synonyms]");
-        options.require("synonyms");
-        options.onlyDefault("format", "solr");
-        SynonymMap map = SynonymRules.read(options, before, edition);
+    private static Filter synonyms(List<String> rules, SynonymMap map, boolean graph) {
         if (map.fst == null) return other(UnaryOperator.identity());
         var widths = new SynonymWidths(map);
         UnaryOperator<TokenStream> asGraph = in -> new SynonymsFilter(in, map, widths);
@@ -259,8 +283,7 @@ final class TokenFilters {
                         UnaryOperator.identity())
                 .with(Trait.ADDS_SYNONYMS)
                 .onGraph(asGraph);
-        boolean cjk = options.texts("synonyms").stream()
-                .anyMatch(rule -> rule.codePoints().anyMatch(SpelledForms::isCjk));
+        boolean cjk = rules.stream().anyMatch(rule -> rule.codePoints().anyMatch(SpelledForms::isCjk));
         return cjk ? filter.with(Trait.CJK_SYNONYMS) : filter;
     }
 

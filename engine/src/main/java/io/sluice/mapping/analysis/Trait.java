@@ -24,6 +24,8 @@ public enum Trait {
     SPLITS_BEFORE_SYNONYMS,
     /** It has {@code synonym} or {@code synonym_graph}. */
     ADDS_SYNONYMS,
+    /** It names a set of synonyms, which may change at any time. So it must index nothing. */
+    UPDATEABLE,
     /** It has a {@link DroppingFilter}, a {@link ShortWordsFilter} or a {@link DuplicatesFilter}. */
     DROPS,
     /** It {@link #DROPS} words after it {@link #BRANCHES} or {@link #ADDS_SYNONYMS}, or has {@code synonym_graph} after dropping or branching; see {@link WholeGraph}. */

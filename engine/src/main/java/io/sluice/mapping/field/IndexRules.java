@@ -69,6 +69,26 @@ public record IndexRules(
                 edition.includes(Edition.SINCE_0_6));
     }
 
+    public IndexRules with(Analyzers others) {
+        return new IndexRules(
+                others,
+                analysisHash,
+                maxFields,
+                maxDepth,
+                maxNestedFields,
+                maxNestedObjects,
+                maxInnerWindow,
+                coerce,
+                ignoreMalformed,
+                maxTerms,
+                optionalLimits,
+                defaultFields,
+                order,
+                similarities,
+                corrected,
+                listsUnindexedValues);
+    }
+
     /** Throws a 400 if the index sets that limit, and the size is above it. */
     public void require(OptionalLimit limit, long size) {
         limit.require(size, Objects.requireNonNull(optionalLimits.get(limit)));

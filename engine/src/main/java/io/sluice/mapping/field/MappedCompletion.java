@@ -111,7 +111,7 @@ public final class MappedCompletion extends MappedOpaque {
         super(spec, "can be searched only by a whole input, or with a [completion] suggester");
         JsonOptions options = spec.options();
         String name = options.text("analyzer", "simple");
-        analyzer = spec.rules().analyzers().requireAnalyzer(name, SluiceException::mapping);
+        analyzer = spec.rules().analyzers().requireFixed(name, SluiceException::mapping);
         searchAnalyzer = spec.rules()
                 .analyzers()
                 .requireAnalyzer(options.text("search_analyzer", name), SluiceException::mapping);

@@ -2,6 +2,7 @@ package io.sluice.indices.metadata;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.SynonymSets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A change to the catalog that notes the indices to which it forbids some writes. It compares the catalogs, so no kind of change
- * can leave one out.
+ * can leave one out. For that reason it also refuses an index that names a missing set of synonyms.
  */
 public final class Narrowing implements UnaryOperator<Catalog> {
     private final UnaryOperator<Catalog> change;
@@ -40,6 +41,7 @@ public final class Narrowing implements UnaryOperator<Catalog> {
         for (IndexMetadata now : after.indices().values()) {
             IndexMetadata was = before.byUuid(now.uuid());
             if (now.equals(was)) continue;
+            SynonymSets.requireNewlyNamed(was, now, after);
             if (was != null && takesLess(was, now)) found.put(now.uuid(), now);
             now.aliases().forEachEntry((alias, options) -> {
                 if (was != null && options.equals(was.aliases().get(alias))) return;

@@ -9,6 +9,7 @@ import io.sluice.indices.health.HealthWatch;
 import io.sluice.indices.health.NodeReports;
 import io.sluice.indices.metadata.CatalogEditor;
 import io.sluice.indices.metadata.IndexLifecycle;
+import io.sluice.indices.metadata.SynonymChanges;
 import io.sluice.indices.metadata.WildcardDeletes;
 import io.sluice.job.JobService;
 import io.sluice.job.branch.BranchJobs;
@@ -38,6 +39,7 @@ import io.sluice.rest.admin.indices.PipelineEndpoints;
 import io.sluice.rest.admin.indices.RankingEndpoints;
 import io.sluice.rest.admin.indices.ScriptEndpoints;
 import io.sluice.rest.admin.indices.SnapshotEndpoints;
+import io.sluice.rest.admin.indices.SynonymEndpoints;
 import io.sluice.rest.admin.indices.TemplateEndpoints;
 import io.sluice.rest.admin.rebuild.RebuildEndpoints;
 import io.sluice.rest.admin.task.TaskDirectory;
@@ -95,6 +97,12 @@ public final class AdminEndpoints {
                         new AnalyzeEndpoint(resolver, schemas).routes(),
                         new ScriptEndpoints(resolver, editor).routes(),
                         new RankingEndpoints(catalogs, resolver, editor, schemas).routes(),
+                        new SynonymEndpoints(
+                                        catalogs,
+                                        resolver,
+                                        editor,
+                                        new SynonymChanges(catalogs, editor, schemas.synonyms(), cluster, transport))
+                                .routes(),
                         new TemplateEndpoints(resolver, editor).routes(),
                         new PipelineEndpoints(resolver, editor).routes(),
                         new AliasEndpoints(resolver, editor, wildcards).routes(),

@@ -33,8 +33,7 @@ record HeldPart(String name, @Nullable String routing, boolean filtered) {
             if (!keys.isEmpty()
                     && spread != null
                     && keys.stream().noneMatch(key -> Routing.shardOf(spread, key) == shard.number())) continue;
-            if (!filtered)
-                index = new IndexRef(index.name(), index.uuid(), index.mappingVersion(), null, index.amongOthers());
+            if (!filtered) index = index.withFilter(null);
             part.add(new ShardRef(index, shard.number(), part.size(), shard.minSeqNo(), shard.pin()));
         }
         return part;

@@ -3,6 +3,7 @@ package io.sluice.rest.search;
 import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.SynonymSets;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.id.Token;
@@ -239,7 +240,8 @@ record Searches(
             for (IndexTarget target : targets) requireWindow(body.request(), target.index());
             List<ShardRef> shards = shards(
                     targets,
-                    target -> target.searched(targets.size() > 1, request.memory()),
+                    target -> target.searched(targets.size() > 1, request.memory())
+                            .withSynonyms(SynonymSets.tagsOf(SynonymSets.namedBy(target.index()), resolver.cached())),
                     request.routingKeys(),
                     preference,
                     token);

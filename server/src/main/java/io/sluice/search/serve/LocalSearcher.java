@@ -14,6 +14,7 @@ import io.sluice.index.ShardView;
 import io.sluice.index.folder.Damage;
 import io.sluice.index.folder.NotHereYetException;
 import io.sluice.load.SearchJobKind;
+import io.sluice.mapping.Schema;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.query.limit.RequestWork;
@@ -125,7 +126,21 @@ public final class LocalSearcher implements ShardSearcher {
     }
 
     private CompletableFuture<Void> compiled(List<ShardRef> shards) {
-        return schemas.prepare(shards, shard -> shard.index().uuid());
+        return withSynonyms(schemas.prepare(shards, shard -> shard.index().uuid()), shards);
+    }
+
+    private <T> CompletableFuture<T> withSynonyms(CompletableFuture<T> first, List<ShardRef> shards) {
+        CompletableFuture<T> prepared = first;
+        IndexRef last = null;
+        for (ShardRef shard : shards) {
+            IndexRef index = shard.index();
+            if (index.synonyms().isEmpty() || index.equals(last)) continue;
+            last = index;
+            prepared = prepared.thenCompose(value -> schemas.synonyms()
+                    .load(schemas.of(metadata(shard)), index.synonyms())
+                    .thenApply(_ -> value));
+        }
+        return prepared;
     }
 
     private TakenViews roomFor(List<ShardRef> shards, Map<Long, Ranker> loaded) {
@@ -268,7 +283,15 @@ public final class LocalSearcher implements ShardSearcher {
                     index.uuid(),
                     index.mappingVersion(),
                     shard.index().filter(),
-                    shard.index().amongOthers());
+                    shard.index().amongOthers(),
+                    shard.index().synonyms());
+            Schema schema = schemas.of(index);
+            if (!local.synonyms().isEmpty())
+                schema = schemas.synonyms()
+                        .loaded(
+                                schema,
+                                local.synonyms(),
+                                task.lease() == null ? null : task.lease().id());
             taken.add(
                     shard,
                     view,
@@ -277,7 +300,7 @@ public final class LocalSearcher implements ShardSearcher {
                     new OpenShard(
                             shard.rank(),
                             local,
-                            schemas.of(index),
+                            schema,
                             view.view().reader(),
                             Techniques.disabledBy(newest.settings())));
         } catch (RuntimeException e) {
@@ -324,7 +347,8 @@ public final class LocalSearcher implements ShardSearcher {
     @Override
     public CompletableFuture<List<byte[]>> fetch(NodeFetch fetch) {
         return Cancellable.then(
-                rankers.load(fetch.task().body().rankers()), loaded -> fetch(fetch, roomFor(fetch.shards(), loaded)));
+                withSynonyms(rankers.load(fetch.task().body().rankers()), fetch.shards()),
+                loaded -> fetch(fetch, roomFor(fetch.shards(), loaded)));
     }
 
     private CompletableFuture<List<byte[]>> fetch(NodeFetch fetch, TakenViews taken) {

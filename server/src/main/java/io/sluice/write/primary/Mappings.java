@@ -152,6 +152,11 @@ final class Mappings {
         return compile(newest(version));
     }
 
+    /** As {@link #require}, with the index's present synonyms. */
+    Schema forQueries(long version) throws IOException {
+        return await(schemas.synonyms().loadPresent(require(version).schema()), version);
+    }
+
     /** The mapping and analysis that a log record names. It blocks to read them if they have been replaced since. */
     Versioned exactly(Definition.Id id) throws IOException {
         Versioned last = lastReplayed;

@@ -58,7 +58,7 @@ record PrimaryRequests(
     /** Blocks while it searches. However long a query was held up, it chooses only what was published when its request began. */
     CompletableFuture<ShardReply> find(int shard, ShardRequest.Find find, long begunMillis, MemoryClaim memory)
             throws IOException {
-        Schema schema = mappings.require(find.mappingVersion()).schema();
+        Schema schema = mappings.forQueries(find.mappingVersion());
         try {
             if (find.matches() instanceof PublishedMatches.Further further)
                 return CompletableFuture.completedFuture(

@@ -1,10 +1,10 @@
 package io.sluice.rest.admin.indices;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexResolver;
 import io.sluice.mapping.AnalyzeRequest;
+import io.sluice.mapping.Schema;
 import io.sluice.mapping.Schemas;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
@@ -53,17 +53,17 @@ public final class AnalyzeEndpoint {
         String index = request.param("index");
         return index == null
                 ? answer(request, null, body)
-                : resolver.single(index).thenCompose(target -> answer(request, target.index(), body));
+                : resolver.single(index)
+                        .thenComposeAsync(target -> schemas.synonyms().loadPresent(schemas.of(target.index())), threads)
+                        .thenCompose(schema -> answer(request, schema, body));
     }
 
-    private CompletableFuture<RestResponse> answer(
-            RestRequest request, @Nullable IndexMetadata index, ObjectNode body) {
+    private CompletableFuture<RestResponse> answer(RestRequest request, @Nullable Schema schema, ObjectNode body) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     // A claim whose client has left takes nothing more, which ends the call here.
                     request.memory().add(0);
-                    return RestResponse.ok(
-                            AnalyzeRequest.answer(index == null ? null : schemas.of(index), body, request.memory()));
+                    return RestResponse.ok(AnalyzeRequest.answer(schema, body, request.memory()));
                 },
                 threads);
     }

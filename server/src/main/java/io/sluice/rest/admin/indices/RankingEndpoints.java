@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
-import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Formats;
 import io.sluice.catalog.AlreadyExistsException;
 import io.sluice.catalog.Attachment;
@@ -173,7 +172,7 @@ public final class RankingEndpoints {
             Attachment old = element.in(seen);
             CompletableFuture<List<JsonNode>> before = old == null
                     ? CompletableFuture.completedFuture(List.of())
-                    : read(old)
+                    : catalogs.contentOf(old)
                             .thenApply(bytes -> JsonOptions.oneOrMany(
                                     RawJson.of(Ranker.decode(bytes).features().json())
                                             .tree()
@@ -219,7 +218,7 @@ public final class RankingEndpoints {
         inner.finish();
 
         return resolver.latest()
-                .thenCompose(catalog -> read(set.requireIn(catalog)))
+                .thenCompose(catalog -> catalogs.contentOf(set.requireIn(catalog)))
                 .thenCompose(bytes -> {
                     if (definition.isTextual())
                         request.memory()
@@ -333,7 +332,7 @@ public final class RankingEndpoints {
         ObjectNode shown = element.describe();
         ObjectNode source = shown.putObject("_source").put("name", element.name).put("type", element.kind.label());
         Attachment asSent = catalog.extensions().attachment(MODEL_SOURCE, element.stored());
-        return read(element.requireIn(catalog)).thenCompose(bytes -> {
+        return catalogs.contentOf(element.requireIn(catalog)).thenCompose(bytes -> {
             String features = Ranker.decode(bytes).features().json();
             request.memory().add(4L * features.length());
             if (element.kind == Ranker.Kind.FEATURESET) {
@@ -344,18 +343,12 @@ public final class RankingEndpoints {
                     .put("name", element.name)
                     .putRawValue("feature_set", new RawValue(features));
             if (!whole || asSent == null) return CompletableFuture.completedFuture(shown);
-            return read(asSent).thenApply(json -> {
+            return catalogs.contentOf(asSent).thenApply(json -> {
                 request.memory().add(4L * json.length);
                 model.putRawValue("model", new RawValue(new String(json, StandardCharsets.UTF_8)));
                 return shown;
             });
         });
-    }
-
-    private CompletableFuture<byte[]> read(Attachment attachment) {
-        return catalogs.attachment(attachment.tag())
-                .thenApplyAsync(object -> Attachment.contentOf(object.orElseThrow(
-                        () -> new CorruptDataException(attachment.key() + " is missing from the bucket"))));
     }
 
     private static JsonOptions options(JsonNode json, String owner) {

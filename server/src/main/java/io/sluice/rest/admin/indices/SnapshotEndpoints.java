@@ -212,6 +212,7 @@ public record SnapshotEndpoints(
                                 "cannot restore the index [" + name
                                         + "], since one of that name exists. Delete it, or give rename_pattern and rename_replacement.");
                     }
+                    next = content.addMissingSets(restored.index(), next);
                     next = lifecycle.add(next, restored.index(), AliasChanges.forRestored(restored.index()));
                 }
                 return next;

@@ -1,0 +1,80 @@
+package io.sluice.catalog;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Which sets of synonyms an index's analysis names. Each set is an {@link Attachment}, so it can change while the index is open. */
+public final class SynonymSets {
+    public static final String KIND = "synonyms";
+
+    /** The kind of a set's next version while the nodes compile it. No search uses that yet, and no snapshot holds it. */
+    public static final String STAGED = "synonyms_staged";
+
+    /** The option of a filter that names a set. */
+    public static final String OPTION = "synonyms_set";
+
+    private SynonymSets() {}
+
+    /** Given the {@code analysis} of an index's settings. */
+    public static SortedSet<String> namedIn(JsonNode analysis) {
+        SortedSet<String> names = new TreeSet<>();
+        for (JsonNode filter : analysis.path("filter")) {
+            if (filter.hasNonNull(OPTION)) names.add(filter.get(OPTION).asText());
+        }
+        return names;
+    }
+
+    public static SortedSet<String> namedBy(IndexMetadata index) {
+        JsonNode analysis =
+                index.definition().damage() == null ? index.settings().get("analysis") : null;
+        return analysis == null ? Collections.emptySortedSet() : namedIn(analysis);
+    }
+
+    /** Those of its sets that the catalog has. */
+    public static List<Attachment> usedBy(IndexMetadata index, Catalog catalog) {
+        return namedBy(index).stream()
+                .map(name -> catalog.extensions().attachment(KIND, name))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    public static List<IndexMetadata> usersOf(String name, Catalog catalog) {
+        return catalog.indices().values().stream()
+                .filter(index -> namedBy(index).contains(name))
+                .toList();
+    }
+
+    /** The present version of each, by its name. It throws a 404 if one is missing. */
+    public static Map<String, Long> tagsOf(Set<String> names, Catalog catalog) {
+        if (names.isEmpty()) return Map.of();
+        Map<String, Long> tags = new TreeMap<>();
+        for (String name : names) tags.put(name, require(name, catalog).tag());
+        return tags;
+    }
+
+    public static Attachment require(String name, Catalog catalog) {
+        Attachment set = catalog.extensions().attachment(KIND, name);
+        if (set == null)
+            throw new SluiceException(404, "resource_not_found_exception", "synonyms set [" + name + "] not found");
+        return set;
+    }
+
+    /** Throws a 400 if an index has come to name a set that the catalog lacks. Sets need feature level 3, and so does such an index. */
+    public static void requireNewlyNamed(@Nullable IndexMetadata was, IndexMetadata now, Catalog catalog) {
+        for (String name : namedBy(now)) {
+            if (catalog.extensions().attachment(KIND, name) != null
+                    || (was != null && namedBy(was).contains(name))) continue;
+            throw SluiceException.illegalArgument("[" + now.name() + "] names the synonyms set [" + name
+                    + "], which does not exist. Store it first, with PUT /_synonyms/" + name);
+        }
+    }
+}
