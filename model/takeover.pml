@@ -20,7 +20,8 @@
 typedef Head { bool sealed; byte logStart; byte logEnd = OPEN; byte term; byte ops; bool released;  /* term 0: no entry */
                byte keptFrom; byte keptTo; byte unopened }  /* the log of a forfeited entry; a term forfeited with no entry */
 typedef Owner { byte term; byte writer; byte ops; byte logOf; byte logFrom; byte logTo }
-typedef Memory { byte term; byte record[WRITES]; bool stored[WRITES]; byte sent; byte confirmed }
+typedef Memory { byte term; byte record[WRITES]; bool stored[WRITES]; byte sent; byte confirmed;
+                 byte early }  /* written before the term's first checkpoint was published, and so not to be acknowledged yet */
 
 Head head[WRITERS];
 Owner owner;
@@ -86,6 +87,16 @@ inline publish(final) {
   latestOps = ops; latestTerm = memory[me].term
 }
 
+inline acknowledge(n) {
+  assert(memory[me].term >= latestTerm || includes(latestOps, memory[me].record[n]));
+  acked = acked | memory[me].record[n]
+}
+
+inline write() {
+  ops = ops | (1 << written);
+  memory[me].record[memory[me].sent] = 1 << written; memory[me].sent++; written++
+}
+
 inline forget_owner() {
   o.term = 0; o.writer = 0; o.ops = 0; o.logOf = 0; o.logFrom = 0; o.logTo = 0; n = 0
 }
@@ -118,7 +129,15 @@ idle:
   seal_log(o.writer);
   head[o.writer].sealed = true;
 #else
-  atomic { head[o.writer].sealed = true; n = head[o.writer].logStart }
+  /* The log's first reads leave before the seal. "ops" has the start that they went by. */
+  atomic { n = head[o.writer].logStart; ops = n; if :: slot(o.writer, n) != FREE && slot(o.writer, n) != SEAL -> n++ :: else fi }
+  atomic {
+    head[o.writer].sealed = true;
+#ifndef BREAK_EARLY_READS_OF_ANOTHER_START
+    n = (ops == head[o.writer].logStart -> n : head[o.writer].logStart);
+#endif
+    ops = 0
+  }
   seal_log(o.writer);
 #endif
 
@@ -161,21 +180,28 @@ claim:
   :: atomic { n < o.logTo && (slot(o.logOf, n) == FREE || slot(o.logOf, n) == SEAL) ->
        assert(latestTerm > memory[me].term);    /* a log is gone only once nobody needs it */
        forget_owner(); ops = 0; goto idle }
-  :: atomic { n >= o.logTo -> forget_owner(); break }
+  :: atomic { n >= o.logTo -> forget_owner(); n = memory[me].sent; break }
   od;
 
-#ifndef BREAK_WRITE_BEFORE_PUBLISH
-  if
-  :: atomic { may_publish -> publish(false) }
-  :: atomic { may_publish && me != 2 -> head[me].unopened = memory[me].term; ops = 0; goto idle }
-  fi;
+/* The first checkpoint has been captured. Writes go into the log from slot n on, while it is on its way. */
+  do
+  :: atomic { written < WRITES && me != 2 -> memory[me].early = memory[me].early | (1 << written); write() }
+  :: atomic { may_publish ->
+       ops = ops & ~memory[me].early; publish(false); ops = ops | memory[me].early;
+#ifndef BREAK_START_PASSES_EARLY_WRITES
+       head[me].logStart = (n < memory[me].confirmed -> n : memory[me].confirmed);
 #endif
+       do
+       :: n < memory[me].confirmed -> acknowledge(n); n++
+       :: else -> break
+       od;
+       memory[me].early = 0; n = 0; break }
+  :: atomic { may_publish && me != 2 -> head[me].unopened = memory[me].term; ops = 0; n = 0; goto idle }
+  od;
 
 serving:
   do
-  :: atomic { written < WRITES && me != 2 ->
-       ops = ops | (1 << written);
-       memory[me].record[memory[me].sent] = 1 << written; memory[me].sent++; written++ }
+  :: atomic { written < WRITES && me != 2 -> write() }
   :: atomic { may_answer_get && !includes(ops, acked) -> assert(false) }
   :: atomic { may_publish -> publish(false) }
   :: atomic { may_publish && me != 2 -> publish(true);
@@ -193,10 +219,11 @@ serving:
   od
 }
 
-inline acknowledge(n) {
-  assert(memory[me].term >= latestTerm || includes(latestOps, memory[me].record[n]));
-  acked = acked | memory[me].record[n]
-}
+#ifdef BREAK_ACK_BEFORE_PUBLISH
+#define is_held(n) false
+#else
+#define is_held(n) ((memory[me].record[n] & memory[me].early) != 0)
+#endif
 
 /* A try may land at any time, even after its slot was stored and deleted. */
 #define put(n) atomic { memory[me].sent > n && slot(me, n) == FREE -> slot(me, n) = memory[me].record[n]; memory[me].stored[n] = true }
@@ -221,7 +248,8 @@ proctype Log(byte me) {
   :: put(0)
   :: put(1)
   :: atomic { memory[me].confirmed < memory[me].sent && memory[me].stored[memory[me].confirmed] ->
-       acknowledge(memory[me].confirmed); memory[me].confirmed++ }
+       if :: is_held(memory[me].confirmed) :: else -> acknowledge(memory[me].confirmed) fi;
+       memory[me].confirmed++ }
 #ifdef BREAK_ACK_OUT_OF_ORDER
   :: atomic { memory[me].stored[1] -> acknowledge(1) }
 #endif

@@ -1,5 +1,6 @@
 package io.sluice.replication;
 
+import io.sluice.format.Head;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Keys;
@@ -156,6 +157,17 @@ final class PrimaryRole implements Takeover.Order {
     public long heardTerm() {
         Copy copy = follower.copy(shard);
         return copy == null ? 0 : copy.heardTerm();
+    }
+
+    @Override
+    public @Nullable String heardHolder() {
+        Copy copy = follower.copy(shard);
+        return copy == null ? null : copy.heardHolder(knownTerm());
+    }
+
+    @Override
+    public Head.@Nullable Entry heardRelease(long term) {
+        return copy().heardRelease(term);
     }
 
     @Override

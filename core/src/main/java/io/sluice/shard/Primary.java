@@ -3,7 +3,7 @@ package io.sluice.shard;
 import java.io.IOException;
 import java.util.List;
 
-/** The writing side of one shard for one term. It refuses requests until {@link #start}. */
+/** The writing side of one shard for one term. It refuses requests until {@link #startWrites} or {@link #start}. */
 public interface Primary {
     /**
      * Applies the next records of the log that the term starts from. The first ones may already be in its base. All calls come
@@ -13,6 +13,12 @@ public interface Primary {
 
     /** Comes between two calls of {@link #replay} if an operator has given up records there, so that a gap is no error. */
     default void allowGap() {}
+
+    /**
+     * May be called between the first capture and {@link #start}. Writes may then be applied, since the link holds back every answer
+     * until that capture is published. It does not block.
+     */
+    default void startWrites() {}
 
     /** Called once the term's first checkpoint is published. It does not block. */
     void start();

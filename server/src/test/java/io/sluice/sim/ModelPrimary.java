@@ -104,6 +104,11 @@ final class ModelPrimary implements Primary {
     }
 
     @Override
+    public void startWrites() {
+        serving = true;
+    }
+
+    @Override
     public void start() {
         serving = true;
     }

@@ -177,6 +177,18 @@ final class SimNode implements Machine {
         run = new Run();
     }
 
+    /** In place of a controller: gives all those shards one assignment, and tells every node at once. */
+    static void layOut(List<SimNode> nodes, long version, List<ShardId> shards, Layout.Assignment assignment) {
+        SortedMap<String, Layout.Member> members = new TreeMap<>();
+        nodes.forEach(node -> members.put(
+                node.name(),
+                new Layout.Member(node.name(), "", "", "", !node.fibers().dead(), false)));
+        SortedMap<ShardId, Layout.Assignment> assignments = new TreeMap<>();
+        shards.forEach(shard -> assignments.put(shard, assignment));
+        Layout layout = new Layout(1, version, "", members, assignments);
+        nodes.forEach(node -> node.run().fibers.deliver(0, () -> node.run().view.accept(layout)));
+    }
+
     /** One process. */
     final class Run implements ShardHost {
         final SimFibers fibers = new SimFibers(world);

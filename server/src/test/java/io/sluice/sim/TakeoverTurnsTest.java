@@ -112,18 +112,10 @@ final class TakeoverTurnsTest {
     }
 
     private void order(SimNode primary, long replacesTerm) {
-        SortedMap<String, Layout.Member> members = new TreeMap<>();
-        nodes.forEach(node -> members.put(
-                node.name(),
-                new Layout.Member(node.name(), "", "", "", !node.fibers().dead(), false)));
         List<String> replicas = Stream.of(heir, replica)
                 .filter(node -> !node.equals(primary))
                 .map(SimNode::name)
                 .toList();
-        SortedMap<ShardId, Layout.Assignment> assignments = new TreeMap<>();
-        SHARDS.forEach(shard -> assignments.put(
-                shard, new Layout.Assignment(primary.name(), replacesTerm, false, replicas, List.of())));
-        Layout layout = new Layout(1, ++layouts, "", members, assignments);
-        nodes.forEach(node -> node.run().fibers.deliver(0, () -> node.run().view.accept(layout)));
+        SimNode.layOut(nodes, ++layouts, SHARDS, new Layout.Assignment(primary.name(), replacesTerm, false, replicas, List.of()));
     }
 }

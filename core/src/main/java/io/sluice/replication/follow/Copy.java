@@ -116,6 +116,16 @@ public final class Copy {
         return source.term();
     }
 
+    /** The writer of that term, if it is the latest that this copy has heard of and is not known to be released. */
+    public @Nullable String heardHolder(long term) {
+        return source.term() == term && !source.released(term) ? source.writer() : null;
+    }
+
+    /** The entry that has ended that term with a final checkpoint, if this copy has heard of one. */
+    public Head.@Nullable Entry heardRelease(long term) {
+        return source.finalEntry(term);
+    }
+
     /** Waits until it has heard of any term, and returns the latest, or 0. */
     public long awaitTerm(long millis) {
         changes.await(() -> !open || source.term() > 0, millis);

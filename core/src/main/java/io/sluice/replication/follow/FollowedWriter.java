@@ -20,6 +20,7 @@ final class FollowedWriter {
     private long term;
     private Head.@Nullable Entry entry;
     private long entryCounter;
+    private boolean forfeited;
     private long hintOverdueAt;
     private long readAt = -READ_EVERY_MILLIS;
     private boolean readSoon;
@@ -44,6 +45,11 @@ final class FollowedWriter {
         return entry != null && entry.released() && entry.term() == ownerTerm;
     }
 
+    /** The entry that has ended the term with a final checkpoint, or null. */
+    Head.@Nullable Entry finalEntry(long ownerTerm) {
+        return released(ownerTerm) && !forfeited ? entry : null;
+    }
+
     void onOwner(long ownerTerm, String ownerWriter) {
         if (ownerTerm <= term) return;
         term = ownerTerm;
@@ -66,6 +72,7 @@ final class FollowedWriter {
                 || (seen.term() == entry.term() && head.counter() > entryCounter)) {
             entry = seen;
             entryCounter = head.counter();
+            forfeited = seen.released() && head.forfeit(seen.shard(), seen.term()) != null;
         }
     }
 

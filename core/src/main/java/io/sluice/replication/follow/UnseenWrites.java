@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * at which it knew of all writes. Every moment here is on this node's clocks, and is never later than the truth.
  *
  * <p>It covers the term of the newest checkpoint that the copy has heard of. {@link Proofs} rule out later terms, since a primary
- * publishes before it takes a write. {@code model/unseen-writes.pml} checks this. Any thread may call {@link #currentAsOf()}.
+ * publishes before it acknowledges a write. {@code model/unseen-writes.pml} checks this. Any thread may call {@link #currentAsOf()}.
  */
 final class UnseenWrites {
     /** Where a log ends that may still grow. */
@@ -107,7 +107,7 @@ final class UnseenWrites {
             known = new Position(checkpoint, -1);
             add(longAgo, shortestInterval());
             doubtedSeqNo = -1;
-            // The term took no write while an earlier term's checkpoint was the latest.
+            // The term acknowledged no write while an earlier term's checkpoint was the latest.
             knownAsOf = proven != null && applied.checkpoint().term() < term() ? proven : longAgo;
             setUnread(log);
         } else if (checkpoint.term() == term() && unread != null) {

@@ -123,7 +123,7 @@ final class HistoryKeeper {
         long baseTerm = base.checkpoint() == null ? 0 : base.checkpoint().id().term();
         HistoryManifest next = old.inTerm(term, writer.id(), baseTerm);
         if (base.checkpoint() == null) return old.reaches(baseTerm) ? next : next.with(List.of());
-        // A term that has published nothing has taken no writes.
+        // A term that has published nothing has acknowledged no write.
         List<Unread> left = old.term() == baseTerm && old.reaches(baseTerm)
                 ? leftInLog(old.writer(), old.nextSlot(), base, baseTerm)
                 : List.of();
@@ -163,6 +163,11 @@ final class HistoryKeeper {
         if (opened != null) unlessRetentionGoes(() -> node.fibers().await(opened));
         stored.known().keys().forEach(primaryTerm.checkpoints().retention()::onFound);
         watchWaypoints();
+    }
+
+    /** Whether the term's first write must wait for {@link #onFirstCheckpoint}. */
+    boolean needsFirstCheckpoint() {
+        return opening != null;
     }
 
     /** It comes between the term's first checkpoint and its first write, since the log may not lead up to that checkpoint. */

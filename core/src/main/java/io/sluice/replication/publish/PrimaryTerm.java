@@ -1,5 +1,7 @@
 package io.sluice.replication.publish;
 
+import io.sluice.shard.CommitPoint;
+import java.util.concurrent.Future;
 import io.sluice.blob.Priority;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
@@ -31,7 +33,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's stay on a writer, for one term. It opens the primary, publishes, and only then lets it take writes; it
+ * One shard's stay on a writer, for one term. It opens the primary and publishes, and only then lets it acknowledge writes. It
  * then publishes at each refresh until the shard is released, it fails, or the writer ends.
  */
 public final class PrimaryTerm {
@@ -65,6 +67,9 @@ public final class PrimaryTerm {
 
     /** The shortest refresh interval under which a write was taken since the last capture. It holds even if the setting is raised. */
     private final AtomicLong promisedMillis = new AtomicLong(Long.MAX_VALUE);
+
+    /** Done once a head names this term. Until then a successor ignores its records, so nothing may be answered. */
+    private final CompletableFuture<Void> begun = new CompletableFuture<>();
 
     private NodeStatus.PrimaryState state = NodeStatus.PrimaryState.TAKING_OVER;
     private @Nullable PinnedCapture capture;
@@ -167,7 +172,10 @@ public final class PrimaryTerm {
         tellPrimaryOfCheckpoint = primary::onPublishing;
         try {
             history.awaitOpen();
-            publishChanges(primary);
+            capture(primary);
+            // The writes that have waited are then applied and logged while the first checkpoint is on its way.
+            if (!history.needsFirstCheckpoint()) primary.startWrites();
+            publishCapture();
             history.onFirstCheckpoint(
                     Objects.requireNonNull(checkpoints.published()).manifest());
             startedAt = node.now();
@@ -182,6 +190,8 @@ public final class PrimaryTerm {
             rounds.onFinalCheckpoint();
         } finally {
             over = true;
+            if (!begun.isDone())
+                begun.completeExceptionally(new DeposedException("the takeover of " + shard + " did not finish"));
             held.releaseAll();
             rounds.end();
             history.onPrimaryTermEnded();
@@ -253,7 +263,9 @@ public final class PrimaryTerm {
     CompletableFuture<Void> append(byte[] record, long maxSeqNo) {
         long interval = refreshMillis();
         long dueAfter = Freshness.dueAfterMillis(node.host().refreshIntervalMillis(shard));
-        boolean mayHold = dueAfter <= LONGEST_AWAITED_REFRESH_MILLIS && node.now() - startedAt > BACKLOG_MILLIS;
+        boolean early = !begun.isDone();
+        boolean mayHold =
+                !early && dueAfter <= LONGEST_AWAITED_REFRESH_MILLIS && node.now() - startedAt > BACKLOG_MILLIS;
         CompletableFuture<Void> released = new CompletableFuture<>();
         Runnable acknowledge = () -> {
             acknowledged.onAcknowledged(maxSeqNo, Moment.now(node.fibers()), dueAfter);
@@ -263,14 +275,21 @@ public final class PrimaryTerm {
                 .append(record, node.now() + interval, slot -> onConfirmed(slot, maxSeqNo, mayHold, acknowledge));
         promisedMillis.accumulateAndGet(interval, Math::min);
         if (resting) wake.raise();
-        return stored.thenCompose(_ -> released);
+        return onceBegun(stored).thenCompose(_ -> released);
+    }
+
+    /** Any thread may call it. */
+    CompletableFuture<Void> onceBegun(CompletableFuture<Void> answer) {
+        return begun.state() == Future.State.SUCCESS ? answer : answer.thenCompose(_ -> begun);
     }
 
     /** A record is durable. It is acknowledged now, or with its checkpoint if the store is very slow or is throttling this node. */
     private void onConfirmed(long slot, long maxSeqNo, boolean mayHold, Runnable acknowledge) {
         boolean slowToPublish =
                 node.bucket().budget().isThrottled() || node.bucket().health().isVerySlow();
-        if (mayHold && slowToPublish && running() && !isPublished(maxSeqNo)) {
+        if (begun.state() != Future.State.SUCCESS) {
+            var _ = begun.thenRun(acknowledge);
+        } else if (mayHold && slowToPublish && running() && !isPublished(maxSeqNo)) {
             held.hold(slot, maxSeqNo, acknowledge);
         } else {
             held.releaseAll();
@@ -287,7 +306,7 @@ public final class PrimaryTerm {
         return last != null && last.manifest().maxSeqNo() >= seqNo;
     }
 
-    /** Null until its first checkpoint is published, before which it takes no write. */
+    /** Null until its first checkpoint is published, before which it acknowledges no write. */
     Acknowledged.@Nullable Shard acknowledged() {
         Checkpoints.Staged published = checkpoints.published();
         return published == null ? null : acknowledged.report(published.manifest());
@@ -299,6 +318,11 @@ public final class PrimaryTerm {
     }
 
     private void publishChanges(Primary primary) {
+        capture(primary);
+        publishCapture();
+    }
+
+    private void capture(Primary primary) {
         checkRunning();
         capturedAt = node.now();
 
@@ -310,14 +334,17 @@ public final class PrimaryTerm {
         capture = new PinnedCapture(node.fibers(), node.fibers().call(primary::capture));
         Trace.FLUSH.tookMillis(node.now() - capturedAt);
         if (previous != null) previous.release();
-        // A history is made from the log, so no write may outlast a crash in a checkpoint alone. And the head that
-        // releases
-        // a term must name all the slots with its records.
+    }
+
+    private void publishCapture() {
+        CommitPoint commitPoint = Objects.requireNonNull(capture).commitPoint();
+        // A history is made from the log, so no write may outlast a crash in a checkpoint alone.
+        // And the head that releases a term must name all the slots with its records.
         CompletableFuture<Void> logged = history.recent().stored();
-        checkpoints.storeLargeFiles(capture.commitPoint(), whenStuck());
+        checkpoints.storeLargeFiles(commitPoint, whenStuck());
         if (!logged.isDone()) node.fibers().await(logged);
         checkRunning();
-        writer.packer().add(this, capture.commitPoint());
+        writer.packer().add(this, commitPoint);
         writer.publisher().awaitNextCheckpoint(this);
         unpublished.onCapturePublished();
     }
@@ -409,6 +436,7 @@ public final class PrimaryTerm {
         unpublished.onCapturePublished();
         visibility.onPublished(entry.checkpoint().id());
         held.onPublished(manifest.maxSeqNo());
+        begun.complete(null);
     }
 
     /** The shard's index is broken. Any thread may call it. */
@@ -443,8 +471,9 @@ public final class PrimaryTerm {
     Head.Forfeit forfeit(long storedSlots) {
         long from = firstSlotNeeded();
         forfeited = true;
+        boolean needsLog = from < storedSlots && checkpoints.newest() != null;
         return new Head.Forfeit(
-                shard, term, from < storedSlots ? new Owner.LogRange(writer.id(), from, storedSlots) : null);
+shard, term, needsLog ? new Owner.LogRange(writer.id(), from, storedSlots) : null);
     }
 
     void wake() {

@@ -33,7 +33,7 @@ record PrimaryTermLink(Fibers fibers, Writer writer, PrimaryTerm primaryTerm) im
 
     @Override
     public CompletableFuture<Void> confirm() {
-        return unlessFailed(() -> writer.log().confirm());
+        return unlessFailed(() -> primaryTerm.onceBegun(writer.log().confirm()));
     }
 
     @Override

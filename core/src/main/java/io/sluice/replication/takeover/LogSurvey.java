@@ -1,5 +1,6 @@
 package io.sluice.replication.takeover;
 
+import org.jspecify.annotations.Nullable;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
@@ -36,6 +37,7 @@ final class LogSurvey {
     private final long memoryBytes;
     private final List<SealedLog.Slot> slots = new ArrayList<>();
     private long keptBytes;
+    private @Nullable List<CompletableFuture<Optional<BlobStore.Start>>> firstReads;
 
     /** It reads {@code memoryBytes} at a time, and keeps as much. With none, it spends no requests on reading ahead. */
     LogSurvey(Fibers fibers, Requests requests, String writer, long from, long memoryBytes) {
@@ -57,12 +59,16 @@ final class LogSurvey {
         byte[] fill(long slot, List<CompletableFuture<Optional<BlobStore.Start>>> later);
     }
 
+    /** Sends the first reads ahead of a {@link #run} that goes on to the seal. */
+    LogSurvey begin() {
+        firstReads = readAhead(firstWindow());
+        return this;
+    }
+
     /** Goes on to the seal, or to the slot {@code to}. */
     SealedLog run(long to, WhenFree whenFree) {
-        int first = requests.areScarce() ? SPARING_WINDOW : FIRST_WINDOW;
-        int widest = memoryBytes == 0 ? 1 : WIDEST_WINDOW;
-        for (int window = Math.min(first, widest); next() < to; window = Math.min(2 * window, widest)) {
-            List<CompletableFuture<Optional<BlobStore.Start>>> reads = readAhead(Math.min(window, to - next()));
+        for (int window = firstWindow(); next() < to; window = Math.min(2 * window, widestWindow())) {
+            var reads = firstReads != null && slots.isEmpty() ? firstReads : readAhead(Math.min(window, to - next()));
             for (int i = 0; i < reads.size(); i++) {
                 var later = reads.subList(i + 1, reads.size());
                 BlobStore.Start start = fibers.await(reads.get(i)).orElseGet(() -> whole(whenFree.fill(next(), later)));
@@ -72,6 +78,14 @@ final class LogSurvey {
             }
         }
         return found();
+    }
+
+    private int firstWindow() {
+        return Math.min(requests.areScarce() ? SPARING_WINDOW : FIRST_WINDOW, widestWindow());
+    }
+
+    private int widestWindow() {
+        return memoryBytes == 0 ? 1 : WIDEST_WINDOW;
     }
 
     private SealedLog.Slot slot(String key, BlobStore.Start start) {

@@ -85,6 +85,15 @@ public final class Seals {
                 .to();
     }
 
+    /** The first reads of a log. They may be sent before its head is sealed, and count if that head has the same start. */
+    record FirstLook(long logStart, LogSurvey survey, LaterSlots later) {}
+
+    FirstLook lookAtLog(Head head, long memoryBytes) {
+        LaterSlots later = new LaterSlots(fibers, requests, head.writer());
+        LogSurvey survey = new LogSurvey(fibers, requests, head.writer(), head.logStart(), memoryBytes);
+        return new FirstLook(head.logStart(), survey.begin(), later);
+    }
+
     /**
      * Creates the seal in the first slot that was never stored, or finds it there. A slot that was stored and is gone is marked as
      * lost, so that every later takeover finds the same log. The head is sealed. See {@link LogSurvey} for the memory.
@@ -92,12 +101,16 @@ public final class Seals {
      * @param witnessed how many slots {@link Witnesses} know of
      */
     SealedLog sealLog(Head head, long memoryBytes, CompletableFuture<Long> witnessed) {
+        return sealLog(head, lookAtLog(head, memoryBytes), memoryBytes, witnessed);
+    }
+
+    SealedLog sealLog(Head head, FirstLook look, long memoryBytes, CompletableFuture<Long> witnessed) {
+        // The writer has published since, and may have deleted the slots that were found free.
+        if (look.logStart() != head.logStart()) return sealLog(head, memoryBytes, witnessed);
         String writer = head.writer();
         LostTail tail = new LostTail(fibers, witnessed);
-        LaterSlots later = new LaterSlots(fibers, requests, writer);
-        return new LogSurvey(fibers, requests, writer, head.logStart(), memoryBytes)
-                .run(Long.MAX_VALUE, (slot, reads) -> {
-                    boolean proven = later.proveStored(slot, reads);
+        return look.survey().run(Long.MAX_VALUE, (slot, reads) -> {
+boolean proven = look.later().proveStored(slot, reads);
                     boolean wasStored = proven || tail.beginsAt(slot);
                     // That may have been since the read. A marker that it refuses now could land once cleanup has freed
                     // the slot.

@@ -1,5 +1,6 @@
 package io.sluice.replication.takeover;
 
+import java.util.Optional;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Formats;
 import io.sluice.blob.BlobStore;
@@ -70,7 +71,20 @@ public final class Takeover {
         default long heardTerm() {
             return 0;
         }
+
+        /** The writer that most likely holds the shard in the term which this order replaces, or null. */
+        default @Nullable String heardHolder() {
+            return null;
+        }
+
+        /** The entry by which a stored head has released that term with a final checkpoint, if this node has heard of one. */
+        default Head.@Nullable Entry heardRelease(long term) {
+            return null;
+        }
     }
+
+    /** The steps before a seal that change nothing, and so need not wait for the owner record. */
+    private record HeadStart(String writer, CompletableFuture<Optional<Stored<Head>>> head, CompletableFuture<Void> tested) {}
 
     private record Deposed(Head head, SealedLog log, WithheldShards withheld) {}
 
@@ -138,6 +152,7 @@ public final class Takeover {
 
     /** Throws {@link CancellationException} if the order falls. {@code writer} has a head already, or is the tombstone. */
     public Won claim(ShardId shard, Supplier<String> writer, Order order) {
+        HeadStart headStart = startAhead(order);
         Stored<Owner> present = Stored.owner(requests, shard);
         if (present == null && order.needsItsData() && earlierOwners.exist(shard, order)) {
             // Another node may have been its first owner since that read.
@@ -150,7 +165,8 @@ public final class Takeover {
             if (present != null && present.value().isTombstone())
                 return new Won(present, recordsOf(shard, new Ending(Owner.Base.EMPTY)));
             long term = present == null ? 1 : present.value().term() + 1;
-            Ending ending = present == null ? new Ending(Owner.Base.EMPTY) : endTerm(shard, present.value(), order);
+            Ending ending = present == null ? new Ending(Owner.Base.EMPTY) : endTerm(shard, present.value(), order, headStart);
+            headStart = null;
             if (ending == null) {
                 present = Stored.owner(requests, shard);
                 continue;
@@ -184,11 +200,22 @@ public final class Takeover {
         }
     }
 
+    private @Nullable HeadStart startAhead(Order order) {
+        String writer = order.heardHolder();
+        if (writer == null || order.awaitsRelease() || deposing.containsKey(writer) || requests.areScarce()) return null;
+        return new HeadStart(
+                writer,
+                fibers.supply(() -> Optional.ofNullable(readUnlessDeposing(writer))),
+                fibers.run(bucket::testConditions));
+    }
+
     /** Null if the owner record has been replaced meanwhile. */
-    private @Nullable Ending endTerm(ShardId shard, Owner owner, Order order) {
+    private @Nullable Ending endTerm(ShardId shard, Owner owner, Order order, @Nullable HeadStart headStart) {
         long deadline = fibers.millis() + RELEASE_PATIENCE_MILLIS;
         while (order.awaitsRelease() && fibers.millis() < deadline) {
             order.awaitNews(RELEASE_POLL_MILLIS);
+            Head.Entry released = order.heardRelease(owner.term());
+            if (released != null) return new Ending(Owner.Base.of(released, null));
             heads.awaitEarlier(owner.writer());
             Head head = heads.read(owner.writer()).value();
             if (hasLetGo(head, shard, owner)) return afterLettingGo(head, shard, owner);
@@ -197,10 +224,12 @@ public final class Takeover {
             if (head.entry(shard, owner.term()) == null && !stillOwns(shard, owner)) return null;
             order.check(owner.term());
         }
-        Stored<Head> seen = readUnlessDeposing(owner.writer());
+        HeadStart ahead = headStart != null && headStart.writer().equals(owner.writer()) ? headStart : null;
+        Stored<Head> seen = ahead == null ? null : fibers.await(ahead.head()).orElse(null);
+        if (seen == null) seen = readUnlessDeposing(owner.writer());
         if (seen != null && hasLetGo(seen.value(), shard, owner)) return afterLettingGo(seen.value(), shard, owner);
         order.check(owner.term());
-        CompletableFuture<Deposed> work = depose(owner.writer(), seen);
+        CompletableFuture<Deposed> work = depose(owner.writer(), seen, ahead);
         // Witnesses that are out of reach are waited for 8 s. A node on their side needs no such wait, and may come
         // first.
         while (!fibers.waitFor(work, OVERTAKEN_POLL_MILLIS)) {
@@ -227,24 +256,28 @@ public final class Takeover {
     private Ending afterLettingGo(Head head, ShardId shard, Owner owner) {
         Head.Entry entry = head.entry(shard, owner.term());
         Head.Forfeit forfeit = head.forfeit(shard, owner.term());
-        // An owner that never published in its term took no writes, and the base stays as it was.
+        // An owner that never published in its term acknowledged no write, and the base stays as it was.
         Owner.Base base = entry == null ? owner.base() : Owner.Base.of(entry, forfeit == null ? null : forfeit.log());
         return new Ending(
                 base, base.log() == null ? SealedLog.EMPTY : survey(base.log(), () -> stillOwns(shard, owner)));
     }
 
     /** {@code seen} is null only while another shard's takeover is deposing the writer. */
-    private CompletableFuture<Deposed> depose(String writer, @Nullable Stored<Head> seen) {
+    private CompletableFuture<Deposed> depose(String writer, @Nullable Stored<Head> seen, @Nullable HeadStart ahead) {
         CompletableFuture<Deposed> shared = deposing.computeIfAbsent(
                 writer,
                 _ -> fibers.supply(() -> {
                     boolean keep = false;
                     try {
-                        bucket.testConditions();
-                        Stored<Head> sealed = seal(Objects.requireNonNull(seen));
+                        Stored<Head> open = Objects.requireNonNull(seen);
+                        // Under a low cap those reads would take the turns of the seal.
+                        Seals.FirstLook look = requests.areScarce() ? null : seals.lookAtLog(open.value(), surveyBytes);
+                        if (ahead == null) bucket.testConditions();
+                        else fibers.await(ahead.tested());
+                        Stored<Head> sealed = seal(open);
                         Head head = sealed.value();
                         CompletableFuture<Long> witnessed = fibers.supply(() -> witnessedSlots.applyAsLong(head));
-                        SealedLog log = seals.sealLog(head, surveyBytes, witnessed);
+                        SealedLog log = look == null ? seals.sealLog(head, surveyBytes, witnessed) : seals.sealLog(head, look, surveyBytes, witnessed);
                         log.knownShards().forEach(onLogged);
                         keep = passes.areMany(head.entries().size());
                         return new Deposed(head, log, new WithheldShards(fibers, seals, sealed, upcoming));

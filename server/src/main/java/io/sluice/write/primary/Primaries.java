@@ -65,7 +65,7 @@ public final class Primaries implements AutoCloseable {
         CompletableFuture<ShardReply> answer(ShardId shard, ShardChanges changes, ShardRequest.Feed request);
     }
 
-    private record Parked(ShardId shard, CompletableFuture<Boolean> woken) {}
+    private record Parked(WriteEnvelope envelope, CompletableFuture<Boolean> woken) {}
 
     public Primaries(
             CatalogService catalog,
@@ -150,9 +150,10 @@ public final class Primaries implements AutoCloseable {
     private void startedOrStopped(ShardId shard, long term, PrimaryShard primary, Mappings mappings) {
         if (!primary.isActive()) predecessors.onStopped(shard, term);
         active.compute(shard, (_, queue) -> {
-            if (primary.isActive())
-                return new ShardQueue(primary, mappings, scheduler, postmarks, capacity.pools(shard.indexUuid()));
-            return queue != null && queue.serves(primary) ? null : queue;
+            if (queue != null && queue.serves(primary)) return primary.isActive() ? queue : null;
+            return primary.isActive()
+                    ? new ShardQueue(primary, mappings, scheduler, postmarks, capacity.pools(shard.indexUuid()))
+                    : queue;
         });
         if (!parked.isEmpty()) scheduler.after(0, this::wakeParked);
     }
@@ -186,7 +187,7 @@ public final class Primaries implements AutoCloseable {
         long arrivedMillis = scheduler.millis();
         return park(envelope)
                 .thenCompose(_ -> {
-                    ShardQueue queue = active.get(envelope.shard());
+                    ShardQueue queue = queueFor(envelope);
                     long parkedMillis = scheduler.millis() - arrivedMillis;
                     if (queue == null) return CompletableFuture.completedFuture(new ShardReply.NotHere());
                     return envelope.request() instanceof ShardRequest.Feed feed
@@ -199,26 +200,30 @@ public final class Primaries implements AutoCloseable {
 
     /** Holds a request for a shard that this node is taking over, so that it is applied the moment that it starts. */
     private CompletableFuture<Boolean> park(WriteEnvelope envelope) {
-        ShardId shard = envelope.shard();
-        if (envelope.request() instanceof ShardRequest.Stats || !isTakingOver(shard))
+        if (envelope.request() instanceof ShardRequest.Stats || !awaitsTakeover(envelope))
             return CompletableFuture.completedFuture(true);
         CompletableFuture<Boolean> woken = new CompletableFuture<>();
-        Parked entry = new Parked(shard, woken);
+        Parked entry = new Parked(envelope, woken);
         parked.add(entry);
-        awaited.accept(shard);
-        if (!isTakingOver(shard)) woken.complete(true);
+        awaited.accept(envelope.shard());
+if (!awaitsTakeover(envelope)) woken.complete(true);
         return scheduler.completeOnTimeout(woken, false, MAX_PARK_MILLIS).whenComplete((_, _) -> parked.remove(entry));
     }
 
     private void wakeParked() {
         for (Parked entry : parked) {
-            if (!isTakingOver(entry.shard())) entry.woken().complete(true);
+            if (!awaitsTakeover(entry.envelope())) entry.woken().complete(true);
         }
     }
 
-    private boolean isTakingOver(ShardId shard) {
-        if (active.containsKey(shard)) return false;
-        Layout.Assignment assignment = cluster.layout().shards().get(shard);
+    private @Nullable ShardQueue queueFor(WriteEnvelope envelope) {
+        ShardQueue queue = active.get(envelope.shard());
+        return queue != null && queue.takes(envelope.request()) ? queue : null;
+    }
+
+    private boolean awaitsTakeover(WriteEnvelope envelope) {
+        if (queueFor(envelope) != null) return false;
+        Layout.Assignment assignment = cluster.layout().shards().get(envelope.shard());
         return assignment != null && cluster.localNode().equals(assignment.primary());
     }
 

@@ -78,10 +78,13 @@ final class PrimaryShard implements Primary {
     /** Part of a batch is in the index and not in the log. */
     private boolean torn;
 
+    private long lastInheritedSeqNo;
     private @Nullable ChangeTail tail;
 
     private enum State {
         PROMOTED,
+        /** Its first checkpoint is on its way. */
+        TAKING_WRITES,
         ACTIVE,
         STOPPED
     }
@@ -193,7 +196,16 @@ final class PrimaryShard implements Primary {
     }
 
     boolean isActive() {
-        return state == State.ACTIVE;
+        State now = state;
+        return now == State.ACTIVE || now == State.TAKING_WRITES;
+    }
+
+    /** Only a client's writes need nothing of a published checkpoint. */
+    boolean takes(ShardRequest request) {
+        return state != State.TAKING_WRITES
+                || (request instanceof ShardRequest.Writes writes
+                        && writes.step() == null
+                        && writes.addressing().copy() == null);
     }
 
     Turn write(
@@ -487,10 +499,20 @@ final class PrimaryShard implements Primary {
     }
 
     @Override
-    public void start() {
+    public void startWrites() {
         synchronized (this) {
             if (state != State.PROMOTED) return;
-            writeTimes.onTakenOver(maxSeqNo, now());
+            lastInheritedSeqNo = maxSeqNo;
+            state = State.TAKING_WRITES;
+        }
+        host.listener().accept(this);
+    }
+
+    @Override
+    public void start() {
+        synchronized (this) {
+            if (state != State.PROMOTED && state != State.TAKING_WRITES) return;
+            writeTimes.onTakenOver(state == State.PROMOTED ? maxSeqNo : lastInheritedSeqNo, now());
             state = State.ACTIVE;
         }
         host.listener().accept(this);

@@ -76,6 +76,10 @@ final class ShardQueue {
         return primary == candidate;
     }
 
+    boolean takes(ShardRequest request) {
+        return primary.takes(request);
+    }
+
     /** The future never fails. The documents that the request reads are added to {@code memory}. */
     CompletableFuture<ShardReply> handle(WriteEnvelope envelope, MemoryClaim memory) {
         CompletableFuture<ShardReply> reply = switch (envelope.request()) {

@@ -77,6 +77,11 @@ final class SizedPrimary implements Primary {
     }
 
     @Override
+    public void startWrites() {
+        serving = true;
+    }
+
+    @Override
     public void start() {
         serving = true;
     }
