@@ -25,9 +25,9 @@ final class Clients {
         for (SimNode node : nodes) {
             SimNode.Run run = node.run();
             run.primaries.forEach((shard, primary) -> {
-                if (!primary.serving() || !world.chance(rate)) return;
+                if (!primary.takesWrites() || !world.chance(rate)) return;
                 run.fibers.deliver(world.random().nextLong(100), () -> {
-                    if (!primary.serving()) return;
+                    if (!primary.takesWrites()) return;
                     if (world.chance(0.15)) get(shard, primary);
                     else write(shard, primary);
                 });

@@ -31,6 +31,7 @@ final class ModelPrimary implements Primary {
     private int filesWritten;
     private boolean changed = true;
     private boolean merging;
+    private boolean takesWrites;
     private boolean serving;
     private boolean closed;
 
@@ -65,6 +66,11 @@ final class ModelPrimary implements Primary {
 
     boolean serving() {
         return serving;
+    }
+
+    /** It does from before it is {@link #serving}. */
+    boolean takesWrites() {
+        return takesWrites;
     }
 
     long term() {
@@ -105,11 +111,12 @@ final class ModelPrimary implements Primary {
 
     @Override
     public void startWrites() {
-        serving = true;
+        takesWrites = true;
     }
 
     @Override
     public void start() {
+        takesWrites = true;
         serving = true;
     }
 
@@ -166,6 +173,7 @@ final class ModelPrimary implements Primary {
 
     @Override
     public void stop() {
+        takesWrites = false;
         serving = false;
     }
 
