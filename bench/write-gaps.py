@@ -86,12 +86,13 @@ class Shop:
         self.cluster.ok("POST", "/_cluster/reroute", {"commands": commands})
 
     def kill(self, writer):
-        print(f"killing {writer} at {time.time():.3f}", flush=True)
+        print(f"killing {writer} at {time.time() % 60:.3f}", flush=True)
         self.cluster.signal(writer, signal.SIGKILL)
 
     def count_missing(self):
         missing = 0
-        for ids in itertools.batched(self.acknowledged, 2000):
+        for start in range(0, len(self.acknowledged), 2000):
+            ids = self.acknowledged[start : start + 2000]
             answer = self.cluster.ok("POST", "/items/_mget?_source=false", {"ids": ids})
             missing += sum(not doc.get("found") for doc in answer["docs"])
         return missing
