@@ -1,8 +1,8 @@
 package io.sluice.replication;
 
-import io.sluice.format.Head;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
+import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
 import io.sluice.format.Owner;

@@ -79,7 +79,10 @@ final class TakeoverStepsTest {
 
     private CompletableFuture<Void> writeOn(SimNode node) {
         var primaries = node.run().primaries;
-        assertThat(world.runUntil(() -> primaries.containsKey(SHARD) && primaries.get(SHARD).takesWrites(), 30_000))
+        assertThat(world.runUntil(
+                        () -> primaries.containsKey(SHARD)
+                                && primaries.get(SHARD).takesWrites(),
+                        30_000))
                 .isTrue();
         return clients.write(SHARD, primaries.get(SHARD));
     }

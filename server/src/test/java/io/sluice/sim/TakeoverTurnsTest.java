@@ -12,8 +12,6 @@ import io.sluice.shard.Freshness;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -116,6 +114,10 @@ final class TakeoverTurnsTest {
                 .filter(node -> !node.equals(primary))
                 .map(SimNode::name)
                 .toList();
-        SimNode.layOut(nodes, ++layouts, SHARDS, new Layout.Assignment(primary.name(), replacesTerm, false, replicas, List.of()));
+        SimNode.layOut(
+                nodes,
+                ++layouts,
+                SHARDS,
+                new Layout.Assignment(primary.name(), replacesTerm, false, replicas, List.of()));
     }
 }

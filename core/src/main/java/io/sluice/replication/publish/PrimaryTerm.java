@@ -1,7 +1,5 @@
 package io.sluice.replication.publish;
 
-import io.sluice.shard.CommitPoint;
-import java.util.concurrent.Future;
 import io.sluice.blob.Priority;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
@@ -17,6 +15,7 @@ import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Moment;
 import io.sluice.runtime.Signal;
 import io.sluice.runtime.Trace;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.DeposedException;
 import io.sluice.shard.Freshness;
 import io.sluice.shard.Primary;
@@ -28,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -472,8 +472,7 @@ public final class PrimaryTerm {
         long from = firstSlotNeeded();
         forfeited = true;
         boolean needsLog = from < storedSlots && checkpoints.newest() != null;
-        return new Head.Forfeit(
-shard, term, needsLog ? new Owner.LogRange(writer.id(), from, storedSlots) : null);
+        return new Head.Forfeit(shard, term, needsLog ? new Owner.LogRange(writer.id(), from, storedSlots) : null);
     }
 
     void wake() {

@@ -1,6 +1,5 @@
 package io.sluice.replication.takeover;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Walks along a log to learn which slots exist and how long they are. It reads many at once, and so only the start of

@@ -110,18 +110,17 @@ public final class Seals {
         String writer = head.writer();
         LostTail tail = new LostTail(fibers, witnessed);
         return look.survey().run(Long.MAX_VALUE, (slot, reads) -> {
-boolean proven = look.later().proveStored(slot, reads);
-                    boolean wasStored = proven || tail.beginsAt(slot);
-                    // That may have been since the read. A marker that it refuses now could land once cleanup has freed
-                    // the slot.
-                    BlobStore.Blob arrived = wasStored ? requests.get(Keys.log(writer, slot)) : null;
-                    if (arrived != null) return arrived.bytes();
-                    // Cleanup notes the log's end in the head before it deletes a slot.
-                    boolean lost =
-                            wasStored && Stored.head(requests, writer).value().logEnd() == Head.LOG_OPEN;
-                    if (lost && !proven) tail.markFrom(slot, each -> tryFill(writer, each, LogSlot.lost()));
-                    return lost ? tryFill(writer, slot, LogSlot.lost()) : trySeal(writer, slot);
-                });
+            boolean proven = look.later().proveStored(slot, reads);
+            boolean wasStored = proven || tail.beginsAt(slot);
+            // That may have been since the read. A marker that it refuses now could land once cleanup has freed
+            // the slot.
+            BlobStore.Blob arrived = wasStored ? requests.get(Keys.log(writer, slot)) : null;
+            if (arrived != null) return arrived.bytes();
+            // Cleanup notes the log's end in the head before it deletes a slot.
+            boolean lost = wasStored && Stored.head(requests, writer).value().logEnd() == Head.LOG_OPEN;
+            if (lost && !proven) tail.markFrom(slot, each -> tryFill(writer, each, LogSlot.lost()));
+            return lost ? tryFill(writer, slot, LogSlot.lost()) : trySeal(writer, slot);
+        });
     }
 
     /**

@@ -1,6 +1,5 @@
 package io.sluice.replication.takeover;
 
-import java.util.Optional;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Formats;
 import io.sluice.blob.BlobStore;
@@ -22,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -84,7 +84,8 @@ public final class Takeover {
     }
 
     /** The steps before a seal that change nothing, and so need not wait for the owner record. */
-    private record HeadStart(String writer, CompletableFuture<Optional<Stored<Head>>> head, CompletableFuture<Void> tested) {}
+    private record HeadStart(
+            String writer, CompletableFuture<Optional<Stored<Head>>> head, CompletableFuture<Void> tested) {}
 
     private record Deposed(Head head, SealedLog log, WithheldShards withheld) {}
 
@@ -165,7 +166,8 @@ public final class Takeover {
             if (present != null && present.value().isTombstone())
                 return new Won(present, recordsOf(shard, new Ending(Owner.Base.EMPTY)));
             long term = present == null ? 1 : present.value().term() + 1;
-            Ending ending = present == null ? new Ending(Owner.Base.EMPTY) : endTerm(shard, present.value(), order, headStart);
+            Ending ending =
+                    present == null ? new Ending(Owner.Base.EMPTY) : endTerm(shard, present.value(), order, headStart);
             headStart = null;
             if (ending == null) {
                 present = Stored.owner(requests, shard);
@@ -202,7 +204,8 @@ public final class Takeover {
 
     private @Nullable HeadStart startAhead(Order order) {
         String writer = order.heardHolder();
-        if (writer == null || order.awaitsRelease() || deposing.containsKey(writer) || requests.areScarce()) return null;
+        if (writer == null || order.awaitsRelease() || deposing.containsKey(writer) || requests.areScarce())
+            return null;
         return new HeadStart(
                 writer,
                 fibers.supply(() -> Optional.ofNullable(readUnlessDeposing(writer))),
@@ -277,7 +280,9 @@ public final class Takeover {
                         Stored<Head> sealed = seal(open);
                         Head head = sealed.value();
                         CompletableFuture<Long> witnessed = fibers.supply(() -> witnessedSlots.applyAsLong(head));
-                        SealedLog log = look == null ? seals.sealLog(head, surveyBytes, witnessed) : seals.sealLog(head, look, surveyBytes, witnessed);
+                        SealedLog log = look == null
+                                ? seals.sealLog(head, surveyBytes, witnessed)
+                                : seals.sealLog(head, look, surveyBytes, witnessed);
                         log.knownShards().forEach(onLogged);
                         keep = passes.areMany(head.entries().size());
                         return new Deposed(head, log, new WithheldShards(fibers, seals, sealed, upcoming));

@@ -206,7 +206,7 @@ public final class Primaries implements AutoCloseable {
         Parked entry = new Parked(envelope, woken);
         parked.add(entry);
         awaited.accept(envelope.shard());
-if (!awaitsTakeover(envelope)) woken.complete(true);
+        if (!awaitsTakeover(envelope)) woken.complete(true);
         return scheduler.completeOnTimeout(woken, false, MAX_PARK_MILLIS).whenComplete((_, _) -> parked.remove(entry));
     }
 
