@@ -5,6 +5,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Request and reply between nodes, by node name. Any thread may call it, and no call blocks. */
 public interface Transport {
+    /** The timeout of a caller that cancels at its own deadline. A transport need set no timer for it. */
+    Duration UNTIL_CANCELLED = Duration.ofDays(1);
+
     /**
      * Sends a request at most once. A call to this node itself skips the network. The future completes on an I/O thread,
      * and fails with the handler's {@link SluiceException} or with {@link UnreachableException} or a {@link DroppedReply}. Cancelling it, or its

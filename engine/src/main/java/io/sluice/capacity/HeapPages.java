@@ -1,5 +1,6 @@
 package io.sluice.capacity;
 
+import io.sluice.os.Libc;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.nio.charset.StandardCharsets;

@@ -1,5 +1,6 @@
 package io.sluice.capacity;
 
+import io.sluice.os.Libc;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

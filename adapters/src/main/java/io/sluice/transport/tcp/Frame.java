@@ -52,33 +52,18 @@ record Frame(Type type, int call, String label, byte[] body) {
                 + " bytes, and the limit between nodes is " + MAX_BODY_BYTES);
     }
 
-    /** For a frame that is too small to count. */
-    void sendOn(Channel channel) {
-        channel.writeAndFlush(encode(channel), channel.voidPromise());
+    /** Whether it is too small to count. */
+    boolean isSmall() {
+        return sizeBytes() < Wiring.UNCOUNTED_BYTES;
     }
 
-    /** Counts the frame until the kernel has it. Returns false, and sends nothing, if there is no room. */
-    boolean trySendOn(Channel channel, Wiring wiring) {
-        if (sizeBytes() < Wiring.UNCOUNTED_BYTES) {
-            sendOn(channel);
-            return true;
-        }
-        MemoryClaim memory = wiring.memory().open();
-        if (!wiring.claim(memory, sizeBytes())) return false;
-        channel.writeAndFlush(encode(channel))
-                .addListener(_ -> memory.close())
-                .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
-        return true;
-    }
-
-    private ByteBuf encode(Channel channel) {
-        ByteBuf out = channel.alloc().ioBuffer(sizeBytes());
+    void writeTo(ByteBuf out) {
         out.writeInt(sizeBytes() - Integer.BYTES)
                 .writeByte(type.ordinal())
                 .writeInt(call)
                 .writeByte(label.length());
         ByteBufUtil.writeAscii(out, label);
-        return out.writeBytes(body);
+        out.writeBytes(body);
     }
 
     int sizeBytes() {

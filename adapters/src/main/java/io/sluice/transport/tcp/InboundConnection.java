@@ -12,7 +12,7 @@ import io.sluice.memory.MemoryClaim;
 import io.sluice.transport.DroppedReply;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
-import java.util.HashMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The called end of a connection. Everything here runs on the connection's event loop. */
+/** The called end of a connection. Everything here runs on the connection's event loop, but a small reply leaves from the thread that made it. */
 final class InboundConnection extends SimpleChannelInboundHandler<FrameReader.Received> {
     private static final Logger LOG = LoggerFactory.getLogger(InboundConnection.class);
     private static final long KEEP_ALIVE_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -31,17 +31,19 @@ final class InboundConnection extends SimpleChannelInboundHandler<FrameReader.Re
     private final Wiring wiring;
     private final String localNode;
     private final Channel channel;
+    private final Outbox outbox;
     private final Handlers handlers;
-    private final Map<Integer, CompletableFuture<byte[]>> running = new HashMap<>();
+    private final Map<Integer, CompletableFuture<byte[]>> running = new ConcurrentHashMap<>();
     private @Nullable String caller;
     private boolean framed;
     private long readAtNanos = System.nanoTime();
-    private long sentAtNanos = System.nanoTime();
+    private volatile long sentAtNanos = System.nanoTime();
 
     InboundConnection(Wiring wiring, Channel channel, Handlers handlers) {
         this.wiring = wiring;
         this.localNode = wiring.localNode();
         this.channel = channel;
+        this.outbox = new Outbox(channel, wiring);
         this.handlers = handlers;
     }
 
@@ -109,9 +111,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<FrameReader.Re
 
     private void send(Frame frame) {
         sentAtNanos = System.nanoTime();
-        if (!frame.trySendOn(channel, wiring))
-            Frame.failure(frame.call(), DroppedReply.on(localNode, frame.sizeBytes()))
-                    .sendOn(channel);
+        if (!outbox.trySend(frame)) outbox.send(Frame.failure(frame.call(), DroppedReply.on(localNode, frame.sizeBytes())));
     }
 
     private void greet(Frame hello) {
@@ -135,27 +135,33 @@ final class InboundConnection extends SimpleChannelInboundHandler<FrameReader.Re
                         refuse(Handlers.explain("greeting", failure).reason());
                         return;
                     }
-                    if (answer.admits()) caller = from;
-                    new Frame(Frame.Type.REPLY, 0, "", answer.reply()).sendOn(channel);
+                    outbox.send(new Frame(Frame.Type.REPLY, 0, "", answer.reply()));
+                    if (!answer.admits() || caller != null) return;
+                    caller = from;
+                    outbox.onGreeted();
                 }));
     }
 
     private void refuse(String reason) {
-        Frame.failure(0, new UnreachableException(reason, false)).sendOn(channel);
-        channel.close();
+        outbox.send(Frame.failure(0, new UnreachableException(reason, false)));
+        EventLoops.runLater(channel.eventLoop(), channel::close);
     }
 
     private CompletableFuture<?> run(String from, int call, String action, byte[] request, MemoryClaim memory) {
         CompletableFuture<byte[]> work = handlers.run(action, from, request);
         running.put(call, work);
         return work.whenComplete((reply, failure) -> {
+            if (failure == null && reply.length < Wiring.UNCOUNTED_BYTES) {
+                if (running.remove(call) != null) send(answer(call, action, reply, null));
+                return;
+            }
             // A write's work may share its claim with other requests.
             Throwable told = failure != null && wiring.lane() == Transport.Lane.SEARCH
                     ? memory.asOwn(Failures.unwrap(failure))
                     : failure;
             // The reply exists already, and may wait for a busy loop.
             MemoryClaim waiting = wiring.memory().open();
-            if (failure == null && reply.length >= Wiring.UNCOUNTED_BYTES) waiting.force(reply.length);
+            if (failure == null) waiting.force(reply.length);
             EventLoops.run(channel.eventLoop(), () -> {
                 waiting.close();
                 if (running.remove(call) != null) send(answer(call, action, reply, told));

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.sluice.error.SluiceException;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.FailureTimers;
+import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's calls to one peer in one lane. All its state belongs to one event loop.
+ * This node's calls to one peer in one lane. Only one event loop changes its connections.
  *
  * <p>After a partition heals, TCP can take as long as the partition lasted to try again. So a connection that falls silent is
  * retired: new calls wait for a fresh one, which is attempted every second. Calls already sent keep waiting, since the peer
@@ -31,6 +32,9 @@ final class Link {
 
     private static final int RETIRE_TICKS = 6;
     private static final int RETIRED_GRACE_TICKS = 8;
+    /** A link for searches keeps ticking this long after a call, so that the next need not wake its loop. */
+    private static final long WATCHED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long IDLE_NANOS = TimeUnit.MINUTES.toNanos(1);
     private static final long UNREACHABLE_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(FailureTimers.SILENCE);
 
@@ -45,11 +49,11 @@ final class Link {
     private final Map<OutboundConnection, Integer> retired = new HashMap<>();
 
     private long waitingBytes;
-    private @Nullable OutboundConnection current;
-    private int certificateLoads;
+    private volatile @Nullable OutboundConnection current;
+    private volatile int certificateLoads;
     private boolean ticking;
     private boolean watchingIdleness;
-    private long usedAtNanos;
+    private volatile long usedAtNanos;
     private boolean failing;
     private long failingSinceNanos;
     private long failedAtNanos;
@@ -64,7 +68,10 @@ final class Link {
 
     /** Any thread may call this. */
     void call(String action, byte[] request, CompletableFuture<byte[]> reply) {
-        if (!EventLoops.run(loop, () -> send(action, request, reply))) reply.completeExceptionally(stopping());
+        OutboundConnection open = current;
+        if (open != null && !isOutdated(open) && open.sendIfWatched(action, request, reply))
+            usedAtNanos = System.nanoTime();
+        else if (!EventLoops.run(loop, () -> send(action, request, reply))) reply.completeExceptionally(stopping());
     }
 
     /** Any thread may call this. */
@@ -111,6 +118,8 @@ final class Link {
             reply.completeExceptionally(SluiceException.rejected("node [" + node + "] is not keeping up: over "
                     + (Wiring.MAX_UNSENT_BYTES >> 20) + " MB of requests wait to be sent to it"));
         } else if (connection.isReady()) {
+            // A call may then pass those that wait for the loop, which only searches can afford.
+            connection.setWatched(wiring.lane() == Transport.Lane.SEARCH);
             connection.send(action, request, reply);
         } else {
             waiting.add(new Waiting(action, request, reply));
@@ -119,13 +128,20 @@ final class Link {
     }
 
     private OutboundConnection connection() {
-        String address = Objects.requireNonNull(addresses.addressOf(node));
-        int loads = wiring.tls() == null ? 0 : wiring.tls().loads();
-        if (current != null && (!current.address().equals(address) || loads != certificateLoads)) retire(current);
-        certificateLoads = loads;
-        if (current == null) current = new OutboundConnection(this, wiring, loop, node, address);
+        OutboundConnection open = current;
+        if (open != null && isOutdated(open)) retire(open);
+        open = current;
+        if (open == null) {
+            certificateLoads = wiring.certificateLoads();
+            open = new OutboundConnection(this, wiring, loop, node, Objects.requireNonNull(addresses.addressOf(node)));
+            current = open;
+        }
         if (!ticking) scheduleTick();
-        return current;
+        return open;
+    }
+
+    private boolean isOutdated(OutboundConnection connection) {
+        return !connection.address().equals(addresses.addressOf(node)) || wiring.certificateLoads() != certificateLoads;
     }
 
     /** All links tick at the same instants, so that hundreds of them wake their loop only once. */
@@ -139,10 +155,13 @@ final class Link {
         waiting.removeIf(call -> call.reply().isDone());
         waitingBytes =
                 waiting.stream().mapToLong(call -> weight(call.request())).sum();
-        if (current != null) watch(current);
+        OutboundConnection open = current;
+        if (open != null) watch(open);
         List.copyOf(retired.keySet()).forEach(this::watchRetired);
         if (!closed && !(waiting.isEmpty() && retired.isEmpty())) connection();
-        ticking = !retired.isEmpty() || (current != null && !rests(current));
+        open = current;
+        if (open != null && System.nanoTime() - usedAtNanos > WATCHED_NANOS) open.setWatched(false);
+        ticking = !retired.isEmpty() || (open != null && (open.isWatched() || !rests(open)));
         if (ticking) scheduleTick();
         else if (!watchingIdleness) closeOnceIdle();
     }
@@ -154,11 +173,12 @@ final class Link {
 
     private void closeOnceIdle() {
         long leftNanos = usedAtNanos + IDLE_NANOS - System.nanoTime();
-        watchingIdleness = current != null && leftNanos > 0;
+        OutboundConnection open = current;
+        watchingIdleness = open != null && leftNanos > 0;
         if (watchingIdleness) {
             var _ = loop.schedule(this::closeOnceIdle, leftNanos, TimeUnit.NANOSECONDS);
-        } else if (current != null && rests(current)) {
-            retire(current);
+        } else if (open != null && rests(open)) {
+            retire(open);
         }
     }
 
@@ -182,6 +202,7 @@ final class Link {
 
     private void retire(OutboundConnection connection) {
         current = null;
+        connection.setWatched(false);
         if (connection.isIdle()) connection.close("the connection is no longer used", true);
         else retired.put(connection, 0);
     }

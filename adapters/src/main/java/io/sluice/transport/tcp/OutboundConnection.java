@@ -22,20 +22,25 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The calling end of a connection. Everything here runs on its link's event loop. */
+/** The calling end of a connection. Everything here runs on its link's event loop, unless it says otherwise. */
 final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.Received> {
     private final Link link;
     private final Wiring wiring;
     private final String node;
     private final String address;
     private final Channel channel;
+    private final Outbox outbox;
+
+    // The lock guards these three.
     private final Map<Integer, CompletableFuture<byte[]>> awaited = new HashMap<>();
-    private CompletableFuture<byte[]> greeting = new CompletableFuture<>();
     private int lastCall;
+    private boolean watched;
+
+    private CompletableFuture<byte[]> greeting = new CompletableFuture<>();
     private int silentTicks;
     private boolean connected;
     private boolean ready;
-    private boolean unanswered;
+    private volatile boolean unanswered;
     private boolean closed;
 
     OutboundConnection(Link link, Wiring wiring, EventLoop loop, String node, String address) {
@@ -51,6 +56,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.R
                 .handler(new ChannelInboundHandlerAdapter())
                 .connect(HostAndPort.parse(address).unresolved(), sourceAddress(wiring));
         this.channel = connecting.channel();
+        this.outbox = new Outbox(channel, wiring);
         // In a later turn of the loop, so that even an immediate failure finds the link holding this connection.
         connecting.addListener(_ -> loop.execute(() -> {
             if (connecting.isSuccess()) greet();
@@ -71,10 +77,10 @@ final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.R
     }
 
     boolean isFull() {
-        return channel.isActive() && !channel.isWritable();
+        return outbox.isFull();
     }
 
-    boolean isIdle() {
+    synchronized boolean isIdle() {
         return awaited.isEmpty();
     }
 
@@ -85,21 +91,44 @@ final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.R
 
     /** Counts one more tick without a sign of life, asks for one, and returns the count. */
     int tick() {
-        if (++silentTicks > 1 && ready) Frame.of(Frame.Type.KEEP_ALIVE, 0).sendOn(channel);
+        if (++silentTicks > 1 && ready) outbox.send(Frame.of(Frame.Type.KEEP_ALIVE, 0));
         return silentTicks;
     }
 
+    /** While its link ticks for it, other threads may send on it. */
+    synchronized void setWatched(boolean watched) {
+        this.watched = watched;
+    }
+
+    synchronized boolean isWatched() {
+        return watched;
+    }
+
+    /** Any thread may call this. It says false, and sends nothing, if the call must go through the link's loop. */
+    boolean sendIfWatched(String action, byte[] request, CompletableFuture<byte[]> reply) {
+        int call;
+        synchronized (this) {
+            if (!watched || isFull()) return false;
+            call = await(reply);
+        }
+        send(call, action, request, reply);
+        return true;
+    }
+
     void send(String action, byte[] request, CompletableFuture<byte[]> reply) {
-        int call = ++lastCall;
-        awaited.put(call, reply);
-        if (!new Frame(Frame.Type.REQUEST, call, action, request).trySendOn(channel, wiring)) {
-            awaited.remove(call);
+        send(await(reply), action, request, reply);
+    }
+
+    private void send(int call, String action, byte[] request, CompletableFuture<byte[]> reply) {
+        // Beforehand, since the reply may be read before this thread goes on. If nothing is sent, a keep-alive clears it.
+        unanswered = true;
+        if (!outbox.trySend(new Frame(Frame.Type.REQUEST, call, action, request))) {
+            var _ = takeCall(call);
             reply.completeExceptionally(wiring.memory().open().refusal());
             return;
         }
-        unanswered = true;
         reply.whenComplete((_, failure) -> {
-            if (failure != null) EventLoops.run(channel.eventLoop(), () -> cancel(call));
+            if (failure != null && takeCall(call) != null) outbox.send(Frame.of(Frame.Type.CANCEL, call));
         });
     }
 
@@ -109,8 +138,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.R
         ready = false;
         channel.close();
         var failure = new UnreachableException("no answer from [" + node + "] at " + address + ": " + reason, timedOut);
-        List<CompletableFuture<byte[]>> lost = List.copyOf(awaited.values());
-        awaited.clear();
+        List<CompletableFuture<byte[]>> lost = takeAll();
         greeting.completeExceptionally(failure);
         link.onClosed(this, failure);
         lost.forEach(reply -> reply.completeExceptionally(failure.afterSending()));
@@ -191,7 +219,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.R
         EventLoops.run(channel.eventLoop(), () -> {
             greeting = answer;
             if (closed) answer.completeExceptionally(new UnreachableException("the connection closed", false));
-            else new Frame(Frame.Type.HELLO, 0, "", hello.toBytes()).sendOn(channel);
+            else outbox.send(new Frame(Frame.Type.HELLO, 0, "", hello.toBytes()));
         });
         return answer;
     }
@@ -200,6 +228,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.R
         if (closed) return;
         if (failure == null) {
             ready = true;
+            outbox.onGreeted();
             onSignOfLife();
             link.onReady(this);
         } else {
@@ -209,13 +238,25 @@ final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.R
     }
 
     private void complete(Frame answer) {
-        CompletableFuture<byte[]> reply = awaited.remove(answer.call());
+        CompletableFuture<byte[]> reply = takeCall(answer.call());
         if (reply == null) return;
         if (answer.type() == Frame.Type.REPLY) reply.complete(answer.body());
         else reply.completeExceptionally(answer.asFailure());
     }
 
-    private void cancel(int call) {
-        if (awaited.remove(call) != null) Frame.of(Frame.Type.CANCEL, call).sendOn(channel);
+    private synchronized int await(CompletableFuture<byte[]> reply) {
+        awaited.put(++lastCall, reply);
+        return lastCall;
+    }
+
+    private synchronized @Nullable CompletableFuture<byte[]> takeCall(int call) {
+        return awaited.remove(call);
+    }
+
+    private synchronized List<CompletableFuture<byte[]>> takeAll() {
+        watched = false;
+        List<CompletableFuture<byte[]>> all = List.copyOf(awaited.values());
+        awaited.clear();
+        return all;
     }
 }

@@ -181,6 +181,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
 
     private static void limit(
             CompletableFuture<byte[]> reply, EventLoop loop, String node, Action action, Duration timeout) {
+        if (timeout.equals(UNTIL_CANCELLED)) return;
         Runnable expire = () -> reply.completeExceptionally(new UnreachableException(
                 "node [" + node + "] did not answer [" + action.name() + "] within " + timeout.toMillis() + " ms",
                 true));

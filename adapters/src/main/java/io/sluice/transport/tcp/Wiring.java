@@ -47,6 +47,11 @@ record Wiring(
         return true;
     }
 
+    /** See {@link MutualTls#loads}. */
+    int certificateLoads() {
+        return tls == null ? 0 : tls.loads();
+    }
+
     /** @param calledNode null at the called end */
     void install(Channel channel, @Nullable String calledNode, ChannelHandler end) {
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES));

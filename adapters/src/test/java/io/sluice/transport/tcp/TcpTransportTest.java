@@ -1,5 +1,8 @@
 package io.sluice.transport.tcp;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -78,6 +81,36 @@ class TcpTransportTest {
         assertThat(matches).allMatch(CompletableFuture::join);
         assertThat(a.bytesSent(Lane.SEARCH)).isGreaterThan(8 << 20);
         assertThat(a.bytesSent(Lane.WRITE)).isZero();
+    }
+
+    /** Threads write to the socket themselves, and take turns with its loop when a frame is large or the kernel is full. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void framesOfManyThreadsArriveWholeThoughTheReaderStalls(boolean tls, @TempDir Path directory) throws Exception {
+        Security security = tls ? SecurityFiles.generate(directory.resolve("ours"), List.of("localhost")) : null;
+        TcpTransport caller = start("caller", security);
+        Action later = new Action("later", Lane.SEARCH);
+        AtomicInteger taken = new AtomicInteger();
+        ExecutorService threads = Executors.newFixedThreadPool(8);
+        open.add(threads);
+        start("called", security).register(later, (_, request) -> {
+            if (taken.incrementAndGet() % 1_500 == 2) LockSupport.parkNanos(100_000_000);
+            return CompletableFuture.supplyAsync(() -> request, threads);
+        });
+        caller.call("called", later, HELLO, PATIENCE).join();
+        for (int round = 0; round < 3; round++) {
+            Random random = new Random(round);
+            List<CompletableFuture<Boolean>> matches = new ArrayList<>();
+            for (int i = 0; i < 1_500; i++) {
+                byte[] request = new byte[i > 1_000 && i % 50 == 0 ? 16_360 + i / 50 : random.nextInt(16_000)];
+                random.nextBytes(request);
+                matches.add(CompletableFuture.completedFuture(request)
+                        .thenComposeAsync(_ -> caller.call("called", later, request, PATIENCE), threads)
+                        .thenApply(reply -> Arrays.equals(reply, request)));
+            }
+            assertThat(matches).allMatch(CompletableFuture::join);
+        }
+        assertThat(caller.bytesSent(Lane.SEARCH)).isEqualTo(((TcpTransport) open.getLast()).bytesReceived(Lane.SEARCH));
     }
 
     @ParameterizedTest

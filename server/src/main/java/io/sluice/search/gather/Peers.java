@@ -124,7 +124,7 @@ public final class Peers {
 
     CompletableFuture<byte[]> relay(Peer peer, byte[] request) {
         relayCalls.increment();
-        return transport.call(peer.name, Relay.ACTION, request, RemoteSearcher.TIMEOUT);
+        return transport.call(peer.name, Relay.ACTION, request, Transport.UNTIL_CANCELLED);
     }
 
     /** Whether clients have brought this node searches for other nodes within the last second or two. */

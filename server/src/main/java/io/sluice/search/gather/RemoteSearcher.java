@@ -24,9 +24,6 @@ public final class RemoteSearcher implements SearchHost {
     private static final Transport.Action RELEASE = new Transport.Action("search/release", Transport.Lane.SEARCH);
     private static final byte[] EMPTY = {};
 
-    /** Only a backstop: a search cancels its calls at its own deadline. */
-    static final Duration TIMEOUT = Duration.ofHours(1);
-
     private final Transport transport;
     private final String node;
 
@@ -67,7 +64,7 @@ public final class RemoteSearcher implements SearchHost {
     public CompletableFuture<Reply> query(NodeQuery query, long longestWaitNanos) {
         byte[] request =
                 new Encoder().number(longestWaitNanos).bytes(query.encode()).toBytes();
-        return Cancellable.map(transport.call(node, NodeQuery.ACTION, request, TIMEOUT), RemoteSearcher::decode);
+        return Cancellable.map(transport.call(node, NodeQuery.ACTION, request, Transport.UNTIL_CANCELLED), RemoteSearcher::decode);
     }
 
     /** Only a call from another node waits for the network thread. */
@@ -88,7 +85,7 @@ public final class RemoteSearcher implements SearchHost {
     @Override
     public CompletableFuture<List<byte[]>> fetch(NodeFetch fetch) {
         return Cancellable.map(
-                transport.call(node, NodeFetch.ACTION, fetch.encode(), TIMEOUT),
+                transport.call(node, NodeFetch.ACTION, fetch.encode(), Transport.UNTIL_CANCELLED),
                 reply -> new Decoder(reply).list(Decoder::bytes));
     }
 

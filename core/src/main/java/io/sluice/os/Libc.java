@@ -1,4 +1,4 @@
-package io.sluice.capacity;
+package io.sluice.os;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -8,14 +8,24 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 
 /** Linux's calls that the JDK lacks. They are linked when the first is used. */
-final class Libc {
-    static final MethodHandle GET_PRIORITY =
+public final class Libc {
+    public static final MethodHandle GET_PRIORITY =
             function("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
-    static final MethodHandle SET_PRIORITY =
+    public static final MethodHandle SET_PRIORITY =
             function("setpriority", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
-    static final MethodHandle MADVISE = function("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
+    public static final MethodHandle MADVISE = function("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
+    private static final MethodHandle DUP = function("dup", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
     private Libc() {}
+
+    /** Another descriptor of the same file or socket, or -1 if the process has too many. */
+    public static int duplicate(int descriptor) {
+        try {
+            return (int) DUP.invokeExact(descriptor);
+        } catch (Throwable e) {
+            throw new LinkageError("cannot call dup", e);
+        }
+    }
 
     @SuppressWarnings("restricted")
     private static MethodHandle function(String name, FunctionDescriptor signature) {
