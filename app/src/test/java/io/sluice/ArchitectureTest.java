@@ -24,7 +24,8 @@ final class ArchitectureTest {
             .importPackages("io.sluice");
 
     /** The small packages that every other may use. */
-    private static final String BASICS = "access binary capacity error http id json load memory option os schema source";
+    private static final String BASICS =
+            "access binary capacity error http id json load memory option os schema source";
 
     /** {@code node} and {@code cli} put the others together. */
     private static final Map<String, String> MAY_USE = Map.ofEntries(

@@ -1,6 +1,8 @@
 package io.sluice.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.Families;
 import io.sluice.json.Json;
@@ -185,6 +187,19 @@ public final class Aggregations {
                         .allMatch(member -> member.aggregation() instanceof ReverseNested up
                                 && up.path.isEmpty()
                                 && up.children.isEmpty());
+    }
+
+    /**
+     * Adds up what some of a search's nodes wrote, and loses nothing, so that the sum can stand in for its parts. Null if these
+     * aggregations need the parts themselves: a term's own error, for one, depends on which nodes reported it.
+     */
+    public byte @Nullable [] sumOf(List<byte[]> parts, Workspace workspace) {
+        if (isEmpty() || !additive || definitions.findValue(Terms.SHOW_ERROR) != null) return null;
+        TallyBucket root = newBucket(workspace);
+        for (byte[] part : parts) root.add(new Decoder(part));
+        Encoder sum = new Encoder();
+        root.writeTo(sum, false);
+        return sum.toBytes();
     }
 
     /** See {@link Aggregation#isAdditive}. */

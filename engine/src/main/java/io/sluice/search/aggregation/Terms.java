@@ -12,6 +12,7 @@ import io.sluice.search.column.Thresholds;
 import io.sluice.search.syntax.Options;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A bucket for each value of a field. */
 final class Terms implements Aggregation {
+    static final String SHOW_ERROR = "show_term_doc_count_error";
+
     private static final long UNKNOWN_ERROR = -1;
 
     private final FieldSource source;
@@ -44,7 +47,7 @@ final class Terms implements Aggregation {
         this.nodeSize = Math.max(size, options.integer("shard_size", (int) (size * 1.5 + 10), 1, Integer.MAX_VALUE));
         this.minCount = options.integer("min_doc_count", 1, 0, Integer.MAX_VALUE);
         this.nodeMinCount = Math.min(minCount, options.integer("shard_min_doc_count", 0, 0, Integer.MAX_VALUE));
-        this.showError = options.flag("show_term_doc_count_error", false);
+        this.showError = options.flag(SHOW_ERROR, false);
         this.order = BucketOrder.parse(options.get("order"), children, BucketOrder.BY_COUNT);
         this.hasOneCriterion = JsonOptions.oneOrMany(options.get("order")).size() <= 1;
         this.filter = TermFilter.parse(options);
@@ -211,6 +214,9 @@ final class Terms implements Aggregation {
         /** The most documents that a key can have on the nodes that left it out. */
         private long error;
 
+        /** Whether it is the sum of what nodes wrote. They have left out all that may be. */
+        private boolean gathered;
+
         Counts(Workspace workspace) {
             super(children, workspace);
         }
@@ -245,6 +251,10 @@ final class Terms implements Aggregation {
 
         @Override
         public void writeTo(Encoder out, boolean whole) {
+            if (gathered) {
+                writeBuckets(buckets.entrySet(), out.number(unreported).number(error), whole);
+                return;
+            }
             int leastCount = whole ? minCount : nodeMinCount;
             boolean mostDocumentsWin =
                     order.leader() == BucketOrder.Leader.MOST_DOCUMENTS && !filtered && minCount > 0 && leastCount <= 1;
@@ -259,7 +269,11 @@ final class Terms implements Aggregation {
                     whole || (buckets.size() <= nodeSize && rest == 0) || top.isEmpty()
                             ? 0
                             : errorAfter(top.getLast().getValue()));
-            out.list(top, (entry, _) -> {
+            writeBuckets(top, out, whole);
+        }
+
+        private static void writeBuckets(Collection<Map.Entry<Object, TallyBucket>> shown, Encoder out, boolean whole) {
+            out.list(shown, (entry, _) -> {
                 Scalars.write(entry.getKey(), out);
                 entry.getValue().writeTo(out, whole);
             });
@@ -286,6 +300,7 @@ final class Terms implements Aggregation {
 
         @Override
         public void add(Decoder in) {
+            gathered = true;
             unreported += in.number();
             long nodeError = in.number();
             error = error == UNKNOWN_ERROR || nodeError == UNKNOWN_ERROR ? UNKNOWN_ERROR : error + nodeError;

@@ -6,25 +6,32 @@ import io.sluice.capacity.Cancellable;
 import io.sluice.load.Congestion;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.search.aggregation.Workspace;
 import io.sluice.search.hit.Matches;
+import io.sluice.search.lucene.SearchLimits;
 import io.sluice.search.message.NodeAnswer;
 import io.sluice.search.message.NodeAnswer.Served;
 import io.sluice.search.message.NodeQuery;
 import io.sluice.search.message.NodeResult;
 import io.sluice.search.message.SearchBodies;
+import io.sluice.search.message.SearchBody;
 import io.sluice.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The second level of a search in a large cluster. It calls one section's nodes as a gatherer would, and passes their answers on
- * with only the best of their hits. A gatherer that called every group itself would hold its network thread for tens of
+ * with only the best of their hits and the sum of their facets. A gatherer that called every group itself would hold its network thread for tens of
  * milliseconds.
  */
 public final class Relay {
     static final Transport.Action ACTION = new Transport.Action("search/relay", Transport.Lane.SEARCH);
+
+    /** Adding up more would hold a network thread for milliseconds. */
+    private static final int MOST_SUMMED_BYTES = 128 << 10;
 
     /** @param answer its ages count from the request's arrival at the relay */
     record Passed(String node, NodeAnswer answer, Congestion congestion) {}
@@ -77,7 +84,7 @@ public final class Relay {
         return memory.closeAfter(Cancellable.map(fanOut.run(), parts -> encode(pass(parts, search, arrivedNanos))));
     }
 
-    /** The first answer carries the matches of all. */
+    /** The first answer carries the matches of all, and any sum of their aggregations. */
     private List<Passed> pass(List<PartialResult> parts, ResolvedSearch search, long arrivedNanos) {
         List<PartialResult.Answered> answered = parts.stream()
                 .filter(PartialResult.Answered.class::isInstance)
@@ -88,6 +95,7 @@ public final class Relay {
                         .map(part -> part.answer().nodeResult().matches())
                         .toList(),
                 search.task().body().request());
+        byte[] sum = sumOfAggregations(answered, search);
         // Read before the ages, so that a pause between the two can only make a proof look older.
         long spentMillis = (peers.now() - arrivedNanos) / 1_000_000;
         List<Passed> passed = new ArrayList<>();
@@ -96,11 +104,29 @@ public final class Relay {
             List<Served> served = part.answer().served().stream()
                     .map(it -> it.withAgeOnArrival(it.ageOnArrivalMillis() + laterMillis))
                     .toList();
-            NodeResult nodeResult = new NodeResult(
-                    passed.isEmpty() ? best : Matches.NONE,
-                    part.answer().nodeResult().aggregations());
+            byte[] aggregations = sum == null
+                    ? part.answer().nodeResult().aggregations()
+                    : passed.isEmpty() ? sum : NodeResult.NONE.aggregations();
+            NodeResult nodeResult = new NodeResult(passed.isEmpty() ? best : Matches.NONE, aggregations);
             passed.add(new Passed(part.peer().name, new NodeAnswer(served, List.of(), nodeResult), part.congestion()));
         }
         return passed;
+    }
+
+    /** Nodes mostly report the same terms, so a sum is far shorter than its parts. Null if they go on as they are. */
+    private static byte @Nullable [] sumOfAggregations(List<PartialResult.Answered> answered, ResolvedSearch search) {
+        SearchBody body = search.task().body();
+        List<byte[]> parts = new ArrayList<>(answered.size());
+        long bytes = 0;
+        for (PartialResult.Answered part : answered) {
+            parts.add(part.answer().nodeResult().aggregations());
+            bytes += parts.getLast().length;
+        }
+        if (parts.size() < 2
+                || bytes > MOST_SUMMED_BYTES
+                || parts.stream().anyMatch(part -> part.length == 0)
+                || !body.request().refinements().suggesters().isEmpty()) return null;
+        return body.aggregations()
+                .sumOf(parts, new Workspace(SearchLimits.ofThisProcess().oneSearch(), search.memory()::add));
     }
 }
