@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,10 @@ public final class CostRanking {
     private static final int ROWS = 8;
     private static final String CORES = "cores";
 
-    private record Sample(long atNanos, Caller caller, String shape, long cpuNanos) {}
+    /** Finding a body's shape costs a tenth of a small call, and is seldom asked for. So a body this short is kept instead. */
+    private static final int LONGEST_KEPT_BODY = 1_536;
+
+    private record Sample(long atNanos, Caller caller, Supplier<String> shape, long cpuNanos) {}
 
     private static final Map<String, Function<Sample, ObjectNode>> LISTS = new TreeMap<>(Map.of(
             "clients",
@@ -40,7 +44,7 @@ public final class CostRanking {
                             .put("address", sample.caller().address()),
             "opaque_ids",
                     sample -> Json.object().put("opaque_id", sample.caller().opaqueId()),
-            "shapes", sample -> Json.object().put("shape", sample.shape())));
+            "shapes", sample -> Json.object().put("shape", sample.shape().get())));
 
     private final Deque<Sample> samples = new ArrayDeque<>();
     private final AtomicLong spentThisSecond = new AtomicLong();
@@ -54,11 +58,17 @@ public final class CostRanking {
         }
         long weight = Math.max(cpuNanos, spentThisSecond.getAndAdd(cpuNanos) / SURE_SAMPLES);
         if (lot * (double) weight >= (double) cpuNanos) return;
-        Sample sample = new Sample(now, task.caller(), QueryShape.of(task.body().bytes()), weight);
+        Sample sample = new Sample(now, task.caller(), shapeOf(task.body().bytes()), weight);
         synchronized (samples) {
             samples.add(sample);
             dropOld(now);
         }
+    }
+
+    private static Supplier<String> shapeOf(byte[] body) {
+        if (body.length <= LONGEST_KEPT_BODY) return () -> QueryShape.of(body);
+        String shape = QueryShape.of(body);
+        return () -> shape;
     }
 
     private void dropOld(long now) {

@@ -46,7 +46,8 @@ final class HeldViews {
         }
     }
 
-    private final Map<String, Held> leases = new HashMap<>();
+    /** By the id of a lease, or by the {@link Key} of a fetch's one view. */
+    private final Map<Object, Held> leases = new HashMap<>();
 
     private final PinnedBytes pinned = new PinnedBytes();
     private final PinnedDefinitions definitions = new PinnedDefinitions();
@@ -59,8 +60,12 @@ final class HeldViews {
         this.account = account;
     }
 
-    private static Lease orFetchHold(@Nullable Lease lease, Key key) {
-        return lease != null ? lease : new Lease(key.shard() + "@" + key.checkpoint(), FETCH_HOLD_MILLIS);
+    private static Object idOf(@Nullable Lease lease, Key key) {
+        return lease != null ? lease.id() : key;
+    }
+
+    private static long keepAliveMillis(@Nullable Lease lease) {
+        return lease != null ? lease.keepAliveMillis() : FETCH_HOLD_MILLIS;
     }
 
     /**
@@ -74,11 +79,10 @@ final class HeldViews {
             return index;
         }
         Key key = new Key(shard, view.view().checkpoint());
-        Lease effective = orFetchHold(lease, key);
-        Held held = leases.get(effective.id());
+        Held held = leases.get(idOf(lease, key));
         Kept earlier = held == null ? null : held.views.get(key);
         if (held != null && earlier != null) {
-            held.extend(effective.keepAliveMillis());
+            held.extend(keepAliveMillis(lease));
             return earlier.index();
         }
         if (lease != null && leases.size() >= MAX_LEASES && held == null) {
@@ -94,8 +98,8 @@ final class HeldViews {
                     + " MB of this node's memory, which is their limit. Delete those that are finished.");
         }
         if (lease != null && !pinned.has(shard, key.checkpoint())) requireMappings(lease);
-        held = leases.computeIfAbsent(effective.id(), _ -> new Held(lease != null));
-        held.extend(effective.keepAliveMillis());
+        held = leases.computeIfAbsent(idOf(lease, key), _ -> new Held(lease != null));
+        held.extend(keepAliveMillis(lease));
         held.views.put(key, new Kept(view.retain(), index));
         if (held.counted) {
             pinned.add(shard, key.checkpoint(), view.view().reader());
@@ -116,11 +120,10 @@ final class HeldViews {
     /** A view that {@link #hold} kept, which the caller releases. A 404 if it has expired. */
     synchronized SharedView take(@Nullable Lease lease, ShardId shard, CheckpointId checkpoint) {
         Key key = new Key(shard, checkpoint);
-        Lease effective = orFetchHold(lease, key);
-        Held held = leases.get(effective.id());
+        Held held = leases.get(idOf(lease, key));
         Kept kept = held == null ? null : held.views.get(key);
-        if (held == null || kept == null) throw Lease.missing(effective.id());
-        held.extend(effective.keepAliveMillis());
+        if (held == null || kept == null) throw Lease.missing(lease != null ? lease.id() : shard + "@" + checkpoint);
+        held.extend(keepAliveMillis(lease));
         return kept.view().retain();
     }
 
@@ -128,7 +131,7 @@ final class HeldViews {
     synchronized Set<String> leaseIds() {
         return leases.entrySet().stream()
                 .filter(lease -> lease.getValue().counted)
-                .map(Map.Entry::getKey)
+                .map(lease -> (String) lease.getKey())
                 .collect(Collectors.toSet());
     }
 
