@@ -112,6 +112,13 @@ public final class Decoder {
         return number() != 0;
     }
 
+    /** Reads the next number only if it is zero, and says whether it was. */
+    public boolean skipIfZero() {
+        if (remaining() == 0 || buffer[position] != 0) return false;
+        position++;
+        return true;
+    }
+
     /** One of {@code values}, written as its position. */
     public <T> T choice(T[] values) {
         int index = count();

@@ -13,7 +13,8 @@ public final class Libc {
             function("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
     public static final MethodHandle SET_PRIORITY =
             function("setpriority", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
-    public static final MethodHandle MADVISE = function("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
+    public static final MethodHandle MADVISE =
+            function("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
     private static final MethodHandle DUP = function("dup", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
     private Libc() {}

@@ -3,11 +3,14 @@ package io.sluice.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.binary.AtFeatureLevel;
+import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -67,6 +70,28 @@ class SpreadSearchTest {
                     .filteredOn(node -> node.received.contains("search/fetch"))
                     .hasSize(word.equals("red") ? 0 : 1);
         }
+    }
+
+    @Test
+    @AtFeatureLevel(2)
+    void aLongerPageComesInOneRoundOnceEveryNodeCanBeToldHowManyHitsToBring() {
+        assertThat(nodesThatFetch("red", "")).isEqualTo(12);
+        Formats.learnOfLevel(3);
+        assertThat(nodesThatFetch("red", "")).isZero();
+        assertThat(nodesThatFetch("blue", "")).isOne();
+        assertThat(nodesThatFetch("red", ",'highlight':{'fields':{'title':{}}}"))
+                .isEqualTo(12);
+    }
+
+    private static long nodesThatFetch(String word, String rest) {
+        rig.nodes().forEach(node -> node.received.clear());
+        String body = "{'query':{'match':{'title':'%s'}},'sort':'price','size':48%s}".formatted(word, rest);
+        assertThat(rig.node("client").search("", body).findValues("price").stream()
+                        .map(JsonNode::asInt))
+                .containsExactlyElementsOf(IntStream.range(0, 48).boxed().toList());
+        return rig.nodes().stream()
+                .filter(node -> node.received.contains("search/fetch"))
+                .count();
     }
 
     @ParameterizedTest

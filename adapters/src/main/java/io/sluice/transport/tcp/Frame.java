@@ -2,12 +2,9 @@ package io.sluice.transport.tcp;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
-import io.sluice.memory.MemoryClaim;
 
 /**
  * One message on a connection: its length, its type, the number of its call, a short label and a body. A connection starts

@@ -12,10 +12,10 @@ import io.sluice.memory.MemoryClaim;
 import io.sluice.transport.DroppedReply;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -111,7 +111,8 @@ final class InboundConnection extends SimpleChannelInboundHandler<FrameReader.Re
 
     private void send(Frame frame) {
         sentAtNanos = System.nanoTime();
-        if (!outbox.trySend(frame)) outbox.send(Frame.failure(frame.call(), DroppedReply.on(localNode, frame.sizeBytes())));
+        if (!outbox.trySend(frame))
+            outbox.send(Frame.failure(frame.call(), DroppedReply.on(localNode, frame.sizeBytes())));
     }
 
     private void greet(Frame hello) {

@@ -120,7 +120,8 @@ final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.R
     }
 
     private void send(int call, String action, byte[] request, CompletableFuture<byte[]> reply) {
-        // Beforehand, since the reply may be read before this thread goes on. If nothing is sent, a keep-alive clears it.
+        // Beforehand, since the reply may be read before this thread goes on. If nothing is sent, a keep-alive clears
+        // it.
         unanswered = true;
         if (!outbox.trySend(new Frame(Frame.Type.REQUEST, call, action, request))) {
             var _ = takeCall(call);

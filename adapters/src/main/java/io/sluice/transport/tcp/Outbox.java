@@ -69,7 +69,10 @@ final class Outbox {
         synchronized (this) {
             writer = socket;
             // A virtual thread would need buffers of its own for each write.
-            if (!writing && (writer == null || bytesWithLoop > 0 || Thread.currentThread().isVirtual())) {
+            if (!writing
+                    && (writer == null
+                            || bytesWithLoop > 0
+                            || Thread.currentThread().isVirtual())) {
                 giveToLoop(unsent);
                 return;
             }

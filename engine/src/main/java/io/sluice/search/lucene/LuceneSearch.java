@@ -21,7 +21,6 @@ import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
 import io.sluice.search.kept.Question;
 import io.sluice.search.message.IndexRef;
-import io.sluice.search.message.NodeQuery;
 import io.sluice.search.message.NodeQuery.Share;
 import io.sluice.search.message.NodeResult;
 import io.sluice.search.message.SearchContext;
@@ -132,12 +131,9 @@ public final class LuceneSearch {
         // A partial copy's node gets its hits elsewhere.
         boolean partial = false;
         for (OpenShard shard : shards) partial |= CheckpointReader.isPartial(shard.reader());
-        List<Hit> hits = switch (partial ? Share.FETCH_LATER : share) {
-            case WHOLE -> run.fetch(matches.hits(), request.from());
-            case FETCH_ALL -> run.fetch(matches.hits(), 0);
-            case FETCH_BEST -> fetchBest(run, matches.hits());
-            case FETCH_LATER -> matches.hits();
-        };
+        List<Hit> hits = share == Share.WHOLE && !partial
+                ? run.fetch(matches.hits(), request.from())
+                : fetchBest(run, matches.hits(), partial ? 0 : share.fetched());
         Encoder buckets = new Encoder();
         if (firstPage && !request.refinements().suggesters().isEmpty()) run.suggest(buckets);
         if (root != null) root.writeTo(buckets, share == Share.WHOLE);
@@ -156,8 +152,9 @@ public final class LuceneSearch {
                 ran);
     }
 
-    private static List<Hit> fetchBest(Run run, List<Hit> found) throws IOException {
-        int best = Math.min(NodeQuery.LIKELY_HITS, found.size());
+    private static List<Hit> fetchBest(Run run, List<Hit> found, int most) throws IOException {
+        int best = Math.min(most, found.size());
+        if (best == 0) return found;
         List<Hit> hits = new ArrayList<>(run.fetch(found.subList(0, best), 0));
         hits.addAll(found.subList(best, found.size()));
         return hits;

@@ -18,6 +18,9 @@ final class Mentions {
 
     boolean namesIndexField;
 
+    /** Whether it may add inner hits or the names of queries to its hits. */
+    boolean mayShowInHits;
+
     Mentions(JsonNode body) {
         visit(body);
     }
@@ -29,7 +32,12 @@ final class Mentions {
             for (Map.Entry<String, JsonNode> member : object.properties()) {
                 switch (member.getKey()) {
                     case "field" -> fields.add(member.getValue().asText());
-                    case "script", "path", "more_like_this", "wrapper", RankerParser.TYPE -> mayReferElsewhere = true;
+                    case "script", "path", "more_like_this", RankerParser.TYPE -> mayReferElsewhere = true;
+                    case "inner_hits", "_name" -> mayShowInHits = true;
+                    case "wrapper" -> {
+                        mayReferElsewhere = true;
+                        mayShowInHits = true;
+                    }
                     case "_index" -> namesIndexField = true;
                     default -> {}
                 }

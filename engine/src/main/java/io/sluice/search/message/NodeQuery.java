@@ -4,6 +4,8 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.transport.Transport;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Asks a node to search some of its copies.
@@ -15,19 +17,48 @@ import java.util.List;
 public record NodeQuery(SearchContext task, List<ShardRef> shards, Share share, int countLimit, boolean patient) {
     public static final Transport.Action ACTION = new Transport.Action("search/query", Transport.Lane.SEARCH);
 
-    /** Of a page of ten from twelve nodes, none has more than this in nine searches out of ten. */
-    public static final int LIKELY_HITS = 3;
-
-    /** How much of the search this call is, which decides what to fetch. */
-    public enum Share {
+    /** How much of the search this call is, which decides what to fetch. There is one instance of each. */
+    public static final class Share {
         /** All of it: fetch the page, and cut aggregations to their final size. */
-        WHOLE,
+        public static final Share WHOLE = new Share(0, Integer.MAX_VALUE);
+
         /** A part, and fetching all its best hits is cheaper than a second round. */
-        FETCH_ALL,
-        /** A part, of which few hits will make the page: fetch its best {@link #LIKELY_HITS}, and keep the views open too. */
-        FETCH_BEST,
+        public static final Share FETCH_ALL = new Share(1, Integer.MAX_VALUE);
+
         /** A part: fetch nothing, and keep the views open for a {@link NodeFetch}. */
-        FETCH_LATER
+        public static final Share FETCH_LATER = new Share(3, 0);
+
+        /** The only number for {@link #fetchingBest} below feature level 3. */
+        public static final int FEW_BEST = 3;
+
+        public static final int MOST_BEST = 64;
+
+        private static final Share[] BY_CODE = Stream.concat(
+                        Stream.of(WHOLE, FETCH_ALL, new Share(2, FEW_BEST), FETCH_LATER),
+                        IntStream.rangeClosed(FEW_BEST + 1, MOST_BEST).mapToObj(hits -> new Share(hits, hits)))
+                .toArray(Share[]::new);
+
+        private final int code;
+        private final int fetched;
+
+        private Share(int code, int fetched) {
+            this.code = code;
+            this.fetched = fetched;
+        }
+
+        /** A part, of which hardly more than so many hits will make the page: fetch those, and keep the views open too. */
+        public static Share fetchingBest(int hits) {
+            return BY_CODE[hits <= FEW_BEST ? 2 : hits];
+        }
+
+        /** How many of its first hits a part fetches. */
+        public int fetched() {
+            return fetched;
+        }
+
+        public boolean leavesHitsForLater() {
+            return fetched <= MOST_BEST;
+        }
     }
 
     public static NodeQuery decode(byte[] bytes, SearchBodies bodies) {
@@ -35,7 +66,7 @@ public record NodeQuery(SearchContext task, List<ShardRef> shards, Share share, 
         NodeQuery query = new NodeQuery(
                 SearchContext.readFrom(in, bodies),
                 ShardRef.readAll(in),
-                in.choice(Share.values()),
+                in.choice(Share.BY_CODE),
                 Math.toIntExact(in.number()),
                 in.flag());
         if (in.remaining() == 0) return query;
@@ -52,8 +83,7 @@ public record NodeQuery(SearchContext task, List<ShardRef> shards, Share share, 
     /** Whether later calls may need the views that answer this one, though no lease keeps them: a fetch, or the groups of collapsed hits. */
     public boolean holdsViews() {
         return task.lease() == null
-                && (share == Share.FETCH_BEST
-                        || share == Share.FETCH_LATER
+                && (share.leavesHitsForLater()
                         || !task.body().request().groupHits().isEmpty()
                         || (!shards.isEmpty() && shards.getFirst().pin() != null));
     }
@@ -61,10 +91,7 @@ public record NodeQuery(SearchContext task, List<ShardRef> shards, Share share, 
     public byte[] encode() {
         Encoder out = new Encoder();
         task.writeTo(out);
-        ShardRef.writeAll(shards, out)
-                .number(share.ordinal())
-                .number(countLimit)
-                .flag(patient);
+        ShardRef.writeAll(shards, out).number(share.code).number(countLimit).flag(patient);
         if (namesDocuments()) shards.forEach(shard -> out.strings(shard.ids()));
         return out.toBytes();
     }

@@ -23,6 +23,9 @@ public final class SearchBody {
     /** A tree of small JSON values takes about this many times its text. */
     private static final int MEMORY_PER_BYTE = 24;
 
+    /** No cache counts it. */
+    private static final int MOST_KEPT_FOR_FETCHING = 512;
+
     /** The options that say what a hit shows, and need no query for it. */
     private static final List<String> OF_HITS = List.of(
             "_source", "hidden_source", "stored_fields", "fields", "docvalue_fields", "version", "seq_no_primary_term");
@@ -42,6 +45,12 @@ public final class SearchBody {
     private final boolean profiled;
     private final Techniques disabled;
     private final boolean namesIndexField;
+    private final boolean mayShowInHits;
+
+    /** Null for a body that was parsed as a whole. */
+    private final @Nullable SearchBody frame;
+
+    private volatile @Nullable SearchBody forFetching;
     private int automatonBytes;
     private volatile boolean repeats;
 
@@ -64,6 +73,8 @@ public final class SearchBody {
         this.disabled = patterns == null ? Techniques.NONE : Techniques.parse(patterns);
         options.finish();
         this.namesIndexField = mentions.namesIndexField;
+        this.mayShowInHits = mentions.mayShowInHits;
+        this.frame = null;
         this.lookups = mentions.mayReferElsewhere ? TermsLookup.in(json) : List.of();
         this.aggregatedFields = aggregations.isEmpty() ? List.of() : List.copyOf(mentions.fields);
     }
@@ -80,6 +91,8 @@ public final class SearchBody {
         this.profiled = frame.profiled;
         this.disabled = frame.disabled;
         this.namesIndexField = frame.namesIndexField || inQuery.namesIndexField;
+        this.mayShowInHits = frame.mayShowInHits || inQuery.mayShowInHits;
+        this.frame = frame;
         this.lookups = List.of();
         this.aggregatedFields = frame.aggregatedFields;
     }
@@ -104,28 +117,33 @@ public final class SearchBody {
      * parses and compiles nothing.
      */
     public SearchBody forFetching() {
-        HitContents contents = request.contents();
-        if (contents.explain()
-                || !request.refinements().logs().isEmpty()
-                || !contents.highlights().isEmpty()
-                || !contents.scriptFields().isEmpty()
-                || request.collapse() != null
-                || mayShowInHits(request.query())
-                || mayShowInHits(request.postFilter())
-                || mayShowInHits(json.get("rescore"))) return this;
+        if (!showsPlainHits()) return this;
+        if (frame != null) return frame.forFetching();
+        SearchBody known = forFetching;
+        if (known == null) {
+            known = withOptionsOfHitsOnly();
+            if (known.bytes.length <= MOST_KEPT_FOR_FETCHING) forFetching = known;
+        }
+        return known;
+    }
+
+    private SearchBody withOptionsOfHitsOnly() {
         ObjectNode shown = Json.object();
         for (String option : OF_HITS) {
             if (json.has(option)) shown.set(option, json.get(option));
         }
-        byte[] shorter = Json.toBytes(shown);
-        return shorter.length < bytes.length ? new SearchBody(shorter) : this;
+        return new SearchBody(Json.toBytes(shown));
     }
 
-    private static boolean mayShowInHits(@Nullable JsonNode query) {
-        return query != null
-                && (query.findValue("inner_hits") != null
-                        || query.findValue("_name") != null
-                        || query.findValue("wrapper") != null);
+    /** Whether rendering a hit only reads it, and needs no query. */
+    public boolean showsPlainHits() {
+        HitContents contents = request.contents();
+        return !mayShowInHits
+                && !contents.explain()
+                && request.refinements().logs().isEmpty()
+                && contents.highlights().isEmpty()
+                && contents.scriptFields().isEmpty()
+                && request.collapse() == null;
     }
 
     /** What it holds beyond its text as a tree. */

@@ -2,6 +2,7 @@ package io.sluice.search.message;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.Formats;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import java.util.HashMap;
@@ -39,22 +40,35 @@ public record ShardRef(
 
     public static List<ShardRef> readAll(Decoder in) {
         Map<String, IndexRef> filtered = new HashMap<>();
+        IndexRef[] last = new IndexRef[1];
         return in.list(_ -> {
+            if (last[0] != null && in.skipIfZero()) return readFrom(last[0], in);
             IndexRef index = IndexRef.readFrom(in);
             if (AS_BEFORE.equals(index.filter())) index = Objects.requireNonNull(filtered.get(index.uuid()));
             else if (index.filter() != null) filtered.put(index.uuid(), index);
+            last[0] = index;
             return readFrom(index, in);
         });
     }
 
+    /** From feature level 3, a zero stands for the index of the shard before. No index starts with one, since none has an empty name. */
     public static Encoder writeAll(List<ShardRef> shards, Encoder out) {
         Map<String, IndexRef> filtered = new HashMap<>();
-        return out.list(shards, (shard, _) -> {
+        boolean mayAbbreviate = out.version() >= Formats.FIRST_TAGGED;
+        IndexRef last = null;
+        out.number(shards.size());
+        for (ShardRef shard : shards) {
             IndexRef index = shard.index();
-            boolean repeats = index.filter() != null && index.equals(filtered.put(index.uuid(), index));
-            (repeats ? index.withFilter(AS_BEFORE) : index).writeTo(out);
+            if (mayAbbreviate && index.equals(last)) {
+                out.number(0);
+            } else {
+                boolean repeats = index.filter() != null && index.equals(filtered.put(index.uuid(), index));
+                (repeats ? index.withFilter(AS_BEFORE) : index).writeTo(out);
+            }
             shard.writeTo(out);
-        });
+            last = index;
+        }
+        return out;
     }
 
     private static ShardRef readFrom(IndexRef index, Decoder in) {

@@ -2,8 +2,12 @@ package io.sluice.search.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.binary.AtFeatureLevel;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.Formats;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -20,6 +24,24 @@ class ShardRefTest {
 
     @Test
     void aCallHasEachFilterOnce() {
+        assertThat(sentBytes()).isLessThan(3 * FILTER_BYTES);
+    }
+
+    @Test
+    @AtFeatureLevel(2)
+    void anIndexIsNamedOnceForItsShardsFromLevelThree() {
+        List<ShardRef> sorted = SHARDS.stream()
+                .sorted(Comparator.comparing(shard -> shard.index().name()))
+                .toList();
+        byte[] before = ShardRef.writeAll(sorted, new Encoder()).toBytes();
+        Formats.learnOfLevel(3);
+        byte[] after = ShardRef.writeAll(sorted, new Encoder()).toBytes();
+        assertThat(new String(before, StandardCharsets.ISO_8859_1).split("uc", -1))
+                .hasSize(11);
+        assertThat(new String(after, StandardCharsets.ISO_8859_1).split("uc", -1))
+                .hasSize(2);
+        assertThat(List.of(before, after))
+                .allMatch(call -> ShardRef.readAll(new Decoder(call)).equals(sorted));
         assertThat(sentBytes()).isLessThan(3 * FILTER_BYTES);
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.search.gather;
 
+import io.sluice.binary.Formats;
 import io.sluice.search.message.NodeQuery;
 import io.sluice.search.message.NodeQuery.Share;
 import io.sluice.search.message.ShardRef;
@@ -12,6 +13,12 @@ import java.util.function.IntUnaryOperator;
 final class CallWording {
     /** Reading this many hits that miss the page costs about as much as a second round of calls. */
     private static final int MAX_WASTED_FETCHES = 30;
+
+    /** One call of that round costs its two nodes as much as some 70 hits that are only read and sent. */
+    private static final int MAX_WASTED_FOR_A_CALL = 16;
+
+    /** Sources may be on the disk, which a second round spares. */
+    private static final int MOST_PAGES_READ = 3;
 
     private interface Sharing {
         Share of(int shards, int calls);
@@ -64,9 +71,14 @@ final class CallWording {
         if (shards == search.shards().size()) return Share.WHOLE;
         SearchRequest request = search.task().body().request();
         if (oneRound || (long) request.window() * calls - request.size() <= MAX_WASTED_FETCHES) return Share.FETCH_ALL;
-        boolean fewFromEach = request.window() <= calls;
-        return fewFromEach && (long) NodeQuery.LIKELY_HITS * calls - request.size() <= MAX_WASTED_FETCHES
-                ? Share.FETCH_BEST
-                : Share.FETCH_LATER;
+        // Of a page of ten from twelve nodes, none has more than three in nine searches out of ten.
+        int likely = Math.max(Share.FEW_BEST, Math.ceilDiv(2 * request.window(), calls) + 1);
+        long wasted = (long) likely * calls - request.size();
+        if (likely > Share.MOST_BEST || (likely > Share.FEW_BEST && !Formats.atLevel(3))) return Share.FETCH_LATER;
+        boolean pays = wasted <= MAX_WASTED_FETCHES
+                || (wasted <= Math.min((long) MAX_WASTED_FOR_A_CALL * calls, (MOST_PAGES_READ - 1L) * request.size())
+                        && search.task().body().showsPlainHits());
+        if (!pays) return Share.FETCH_LATER;
+        return likely < request.window() ? Share.fetchingBest(likely) : Share.FETCH_ALL;
     }
 }

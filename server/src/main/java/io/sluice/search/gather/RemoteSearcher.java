@@ -64,7 +64,8 @@ public final class RemoteSearcher implements SearchHost {
     public CompletableFuture<Reply> query(NodeQuery query, long longestWaitNanos) {
         byte[] request =
                 new Encoder().number(longestWaitNanos).bytes(query.encode()).toBytes();
-        return Cancellable.map(transport.call(node, NodeQuery.ACTION, request, Transport.UNTIL_CANCELLED), RemoteSearcher::decode);
+        return Cancellable.map(
+                transport.call(node, NodeQuery.ACTION, request, Transport.UNTIL_CANCELLED), RemoteSearcher::decode);
     }
 
     /** Only a call from another node waits for the network thread. */

@@ -99,8 +99,7 @@ public final class PartialCopies implements ShardSearcher {
     private static int firstToFetch(NodeQuery query, NodeAnswer answer) {
         SearchRequest request = query.task().body().request();
         if (query.share() == Share.WHOLE && answer.refusals().isEmpty()) return request.from();
-        boolean later = query.share() == Share.FETCH_BEST || query.share() == Share.FETCH_LATER;
-        return later || Matches.areScoredLast(request) ? Integer.MAX_VALUE : 0;
+        return query.share().leavesHitsForLater() || Matches.areScoredLast(request) ? Integer.MAX_VALUE : 0;
     }
 
     @Override
