@@ -10,6 +10,7 @@ import io.sluice.index.document.StoredDocument;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.index.reader.ReaderState;
+import io.sluice.index.writer.Drafts;
 import io.sluice.index.writer.Load;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.shard.CommitPoint;
@@ -20,17 +21,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.StringField;
+import org.apache.lucene.index.MultiDocValues;
+import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.TermQuery;
@@ -63,6 +69,37 @@ class ShardWriterTest extends ShardTestBase {
         writer.forceMerge(1);
         assertThat(ReaderState.decode(writer.capture(() -> {}).readerState()).segments())
                 .hasSize(1);
+    }
+
+    @Test
+    void whatIsDraftedAheadShowsOnlyIfItIsConfirmedBeforeTheNextFlush() throws IOException {
+        writer.setLoad(Load.FULL);
+        writer.put(Unmapped.document("old", null, 1, 1, 1, new byte[] {1}), List.of(), true);
+        writer.flush();
+        List<StoredDocument> unnumbered = Stream.of("dropped", "old", "late")
+                .map(id -> Unmapped.document(id, null, 0, 0, 0, new byte[] {2}))
+                .toList();
+        List<Drafts.Pending> drafted = Arrays.stream(writer.draftAhead(unnumbered, Collections.nCopies(3, List.of())))
+                .map(Objects::requireNonNull)
+                .toList();
+        assertThat(writer.docsInShard()).isOne();
+
+        StoredDocument numbered = Unmapped.document("old", null, 2, 8, 9, new byte[] {2});
+        assertThat(writer.confirm(drafted.get(1), numbered, false, null)).isTrue();
+        writer.flush();
+        assertThat(writer.confirm(drafted.get(2), unnumbered.get(2), true, null))
+                .isFalse();
+        writer.flush();
+
+        assertThat(writer.liveDocs()).isOne();
+        ShardWriter.Found found = Objects.requireNonNull(writer.find("old", true, List.of()));
+        assertThat(found.document()).usingRecursiveComparison().isEqualTo(numbered);
+        refresh();
+        try (ShardView view = Shards.view(replica)) {
+            NumericDocValues seqNos = MultiDocValues.getNumericValues(view.reader(), MetadataFields.SEQ_NO);
+            assertThat(seqNos.advanceExact(view.reader().maxDoc() - 1)).isTrue();
+            assertThat(seqNos.longValue()).isEqualTo(8);
+        }
     }
 
     @Test

@@ -2,19 +2,24 @@ package io.sluice.index.codec;
 
 import io.sluice.index.draft.Presorted;
 import java.io.IOException;
+import java.util.List;
 import org.apache.lucene.codecs.DocValuesConsumer;
 import org.apache.lucene.codecs.DocValuesFormat;
 import org.apache.lucene.codecs.DocValuesProducer;
 import org.apache.lucene.codecs.PointsFormat;
 import org.apache.lucene.codecs.PointsReader;
 import org.apache.lucene.codecs.PointsWriter;
+import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.MergeState;
+import org.apache.lucene.index.OrdinalMap;
 import org.apache.lucene.index.SegmentReadState;
 import org.apache.lucene.index.SegmentWriteState;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.jspecify.annotations.Nullable;
 
-/** Lucene's formats, which write what is {@link Presorted} as they would a flush, and merge each column only once. The files are the same. */
+/** Lucene's formats, which write what is {@link Presorted} as they would a flush, and merge columns by {@link MergedColumns}. The files are the same. */
 final class PresortedFormats {
     private PresortedFormats() {}
 
@@ -22,7 +27,7 @@ final class PresortedFormats {
         return new DocValuesFormat(plain.getName()) {
             @Override
             public DocValuesConsumer fieldsConsumer(SegmentWriteState state) throws IOException {
-                return new Columns(plain.fieldsConsumer(state), state.segmentInfo.maxDoc());
+                return new Columns(plain.fieldsConsumer(state));
             }
 
             @Override
@@ -48,24 +53,56 @@ final class PresortedFormats {
 
     private static final class Columns extends DocValuesConsumer {
         private final DocValuesConsumer plain;
-        private final int maxDoc;
-        private boolean recording;
+        private @Nullable MergedColumns columns;
 
-        Columns(DocValuesConsumer plain, int maxDoc) {
-            this.maxDoc = maxDoc;
+        Columns(DocValuesConsumer plain) {
             this.plain = plain;
         }
 
         @Override
         public void merge(MergeState merge) throws IOException {
-            recording = merge.needsIndexSort;
-            if (Presorted.isAlone(merge.docValuesProducers)) addAll(merge.mergeFieldInfos, merge.docValuesProducers[0]);
-            else if (recording) super.merge(merge);
-            else plain.merge(merge);
+            if (Presorted.isAlone(merge.docValuesProducers)) {
+                addAll(merge.mergeFieldInfos, merge.docValuesProducers[0]);
+                return;
+            }
+            columns = MergedColumns.of(merge);
+            if (columns == null) plain.merge(merge);
+            else super.merge(merge);
         }
 
-        private DocValuesProducer sourceOf(FieldInfo field, DocValuesProducer values) throws IOException {
-            return recording ? RecordedColumn.of(field, values, maxDoc) : values;
+        @Override
+        public void mergeNumericField(FieldInfo field, MergeState merge) throws IOException {
+            if (columns != null && columns.takes(field)) addNumericField(field, columns.numbers(field));
+            else super.mergeNumericField(field, merge);
+        }
+
+        @Override
+        public void mergeSortedNumericField(FieldInfo field, MergeState merge) throws IOException {
+            if (columns != null && columns.takes(field)) addSortedNumericField(field, columns.numbers(field));
+            else super.mergeSortedNumericField(field, merge);
+        }
+
+        @Override
+        public void mergeSortedField(FieldInfo field, MergeState merge) throws IOException {
+            if (columns == null || !columns.takes(field)) {
+                super.mergeSortedField(field, merge);
+                return;
+            }
+            OrdinalMap ordinals = createOrdinalMapForSortedDV(field, merge);
+            SortedSetDocValues terms = DocValues.singleton(getMergedSortedSetDocValues(field, merge, ordinals));
+            addSortedField(field, columns.column(field, ordinals, terms));
+        }
+
+        @Override
+        public void mergeSortedSetField(FieldInfo field, MergeState merge) throws IOException {
+            if (columns == null || !columns.takes(field)) {
+                super.mergeSortedSetField(field, merge);
+                return;
+            }
+            List<SortedSetDocValues> each = selectLeavesToMerge(field, merge);
+            OrdinalMap ordinals = createOrdinalMapForSortedSetDV(each, merge);
+            SortedSetDocValues terms = getMergedSortedSetDocValues(field, merge, ordinals, each);
+            addSortedSetField(field, columns.column(field, ordinals, terms));
         }
 
         private void addAll(FieldInfos fields, DocValuesProducer values) throws IOException {
@@ -83,7 +120,7 @@ final class PresortedFormats {
 
         @Override
         public void addNumericField(FieldInfo field, DocValuesProducer values) throws IOException {
-            plain.addNumericField(field, sourceOf(field, values));
+            plain.addNumericField(field, values);
         }
 
         @Override
@@ -98,12 +135,12 @@ final class PresortedFormats {
 
         @Override
         public void addSortedNumericField(FieldInfo field, DocValuesProducer values) throws IOException {
-            plain.addSortedNumericField(field, sourceOf(field, values));
+            plain.addSortedNumericField(field, values);
         }
 
         @Override
         public void addSortedSetField(FieldInfo field, DocValuesProducer values) throws IOException {
-            plain.addSortedSetField(field, sourceOf(field, values));
+            plain.addSortedSetField(field, values);
         }
 
         @Override

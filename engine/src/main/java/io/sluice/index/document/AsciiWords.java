@@ -1,5 +1,7 @@
 package io.sluice.index.document;
 
+import java.nio.charset.StandardCharsets;
+
 /**
  * The words that the {@code standard} analyzer makes of a text in ASCII. There, Unicode's rules for word boundaries come down to
  * runs of letters, digits and underscores, which a few marks can join.
@@ -39,33 +41,50 @@ final class AsciiWords {
 
     private AsciiWords() {}
 
-    static boolean maySplit(String text) {
-        if (text.length() > LONGEST_TEXT) return false;
-        int all = 0;
-        for (int at = 0; at < text.length(); at++) all |= text.charAt(at);
-        return all < ASCII;
-    }
-
-    /** For a text that it {@link #maySplit}. Returns false if that needs the analyzer after all. */
+    /** Returns false if the text needs the analyzer. */
     static boolean split(String text, TokenList into) {
         int length = text.length();
+        if (length > LONGEST_TEXT) return false;
+        // The JDK does both many bytes at a time.
+        byte[] ascii = text.getBytes(StandardCharsets.ISO_8859_1);
+        if (!text.equals(new String(ascii, StandardCharsets.US_ASCII))) return false;
         into.clear();
         byte[] bytes = into.extendedBy(length + 2);
-        for (int at = 0; at < length; at++) bytes[at] = LOWERCASE[text.charAt(at) & (ASCII - 1)];
+        for (int at = 0; at < length; at++) bytes[at] = LOWERCASE[ascii[at] & (ASCII - 1)];
         bytes[length] = 0;
         bytes[length + 1] = 0;
-        for (int at = 0; at < length; at++) {
-            int start = at;
-            int kinds = 0;
-            for (int kind, last = 0; ; last = kind, at++) {
-                kind = kindOf(bytes[at]);
-                if ((kind & IN_A_WORD) == 0 && (kind >> JOINS & last & kindOf(bytes[at + 1])) == 0) break;
-                kinds |= kind;
+        int start = -1;
+        for (int from = 0, wasInside = 0; from <= length; from += Long.SIZE) {
+            long inside = insideWords(bytes, from, Math.min(Long.SIZE, length + 1 - from));
+            for (long edges = inside ^ (inside << 1 | wasInside); edges != 0; edges &= edges - 1) {
+                int at = from + Long.numberOfTrailingZeros(edges);
+                if (start >= 0 && !addWord(bytes, start, at, into)) return false;
+                start = start < 0 ? at : -1;
             }
-            if (at - start > LONGEST_WORD) return false;
-            if ((kinds & (LETTER | DIGIT)) != 0) into.add(start, at, 1);
+            wasInside = (int) (inside >>> (Long.SIZE - 1));
         }
         return true;
+    }
+
+    /** A bit for each of so many characters. It has no branch, since the length of a word cannot be guessed. */
+    private static long insideWords(byte[] bytes, int from, int count) {
+        long inside = 0;
+        int last = from == 0 ? 0 : kindOf(bytes[from - 1]);
+        int kind = kindOf(bytes[from]);
+        for (int i = 0; i < count; i++) {
+            int next = kindOf(bytes[from + i + 1]);
+            inside |= (long) (-((kind & IN_A_WORD) | (kind >> JOINS & last & next)) >>> (Integer.SIZE - 1)) << i;
+            last = kind;
+            kind = next;
+        }
+        return inside;
+    }
+
+    private static boolean addWord(byte[] bytes, int start, int end, TokenList into) {
+        int at = start;
+        while (at < end && bytes[at] == '_') at++;
+        if (at < end) into.add(start, end, 1);
+        return end - start <= LONGEST_WORD;
     }
 
     private static int kindOf(byte character) {

@@ -37,7 +37,6 @@ public final class ListedTokens extends TokenStream {
 
     /** What the {@code standard} analyzer makes of the text, or null if only that can tell. Each term's bytes lie where it does in the text. */
     public static @Nullable ListedTokens ofStandard(String text, int gap, @Nullable TokenStream reuse) {
-        if (!AsciiWords.maySplit(text)) return null;
         ListedTokens tokens = reuse instanceof ListedTokens used ? used : new ListedTokens();
         return AsciiWords.split(text, tokens.own) ? of(tokens.own, gap, tokens) : null;
     }

@@ -29,7 +29,7 @@ public record StoredDocument(
                 source);
     }
 
-    byte[] encodeHeader() {
+    public byte[] encodeHeader() {
         return new Encoder()
                 .string(id)
                 .optionalString(routing)

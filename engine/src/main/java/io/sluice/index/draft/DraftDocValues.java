@@ -5,28 +5,26 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.EmptyDocValuesProducer;
 import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.FilterLeafReader;
+import org.apache.lucene.index.FilterSortedSetDocValues;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
-import org.apache.lucene.search.SortField;
-import org.apache.lucene.search.SortedNumericSelector;
-import org.apache.lucene.search.SortedSetSelector;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** A finished draft's doc values. */
 final class DraftDocValues extends EmptyDocValuesProducer implements Presorted {
-    /** @param numbers of the terms that are in use, by their ordinals */
-    private record Dictionary(DraftTerms terms, int[] numbers) {}
-
-    private final Map<String, ValueRuns> values = new HashMap<>();
-    private final Map<String, Dictionary> dictionaries = new HashMap<>();
+    private final Map<String, Column> columns = new HashMap<>();
 
     void addNumbers(String field, ValueRuns runs) {
         runs.sortEachRun();
-        values.put(field, runs);
+        columns.put(field, Column.of(runs, DocValues.emptySortedSet()));
     }
 
     void addTerms(String field, ValueRuns runs, DraftTerms terms, int[] inOrder) {
@@ -41,36 +39,31 @@ final class DraftDocValues extends EmptyDocValuesProducer implements Presorted {
             numbers[count++] = number;
         }
         runs.toSetsOf(ordinals);
-        values.put(field, runs);
-        dictionaries.put(field, new Dictionary(terms, Arrays.copyOf(numbers, count)));
+        columns.put(field, Column.of(runs, new Dictionary(terms, Arrays.copyOf(numbers, count))));
     }
 
-    static NumericDocValues single(ValueRuns runs) {
-        return SortedNumericSelector.wrap(new Numbers(runs), SortedNumericSelector.Type.MIN, SortField.Type.LONG);
-    }
-
-    private ValueRuns runsOf(FieldInfo field) {
-        return Objects.requireNonNull(values.get(field.name));
+    private Column columnOf(FieldInfo field) {
+        return Objects.requireNonNull(columns.get(field.name));
     }
 
     @Override
-    public NumericDocValues getNumeric(FieldInfo field) {
-        return single(runsOf(field));
+    public NumericDocValues getNumeric(FieldInfo field) throws IOException {
+        return columnOf(field).getNumeric(field);
     }
 
     @Override
-    public SortedNumericDocValues getSortedNumeric(FieldInfo field) {
-        return new Numbers(runsOf(field));
+    public SortedNumericDocValues getSortedNumeric(FieldInfo field) throws IOException {
+        return columnOf(field).getSortedNumeric(field);
     }
 
     @Override
-    public SortedDocValues getSorted(FieldInfo field) {
-        return SortedSetSelector.wrap(getSortedSet(field), SortedSetSelector.Type.MIN);
+    public SortedDocValues getSorted(FieldInfo field) throws IOException {
+        return columnOf(field).getSorted(field);
     }
 
     @Override
-    public SortedSetDocValues getSortedSet(FieldInfo field) {
-        return new Ordinals(new Numbers(runsOf(field)), Objects.requireNonNull(dictionaries.get(field.name)));
+    public SortedSetDocValues getSortedSet(FieldInfo field) throws IOException {
+        return columnOf(field).getSortedSet(field);
     }
 
     @Override
@@ -79,115 +72,45 @@ final class DraftDocValues extends EmptyDocValuesProducer implements Presorted {
     @Override
     public void close() {}
 
-    private static final class Numbers extends SortedNumericDocValues {
-        private final ValueRuns runs;
-        private int run = -1;
-        private int doc = -1;
-        private int next;
+    private static final class Dictionary extends FilterSortedSetDocValues {
+        private final DraftTerms terms;
 
-        Numbers(ValueRuns runs) {
-            this.runs = runs;
-        }
+        /** Of the terms that are in use, by their ordinals. */
+        private final int[] numbers;
 
-        @Override
-        public int nextDoc() {
-            if (run + 1 == runs.runs()) {
-                doc = NO_MORE_DOCS;
-            } else {
-                doc = runs.docOf(++run);
-                next = runs.startOf(run);
-            }
-            return doc;
-        }
-
-        @Override
-        public boolean advanceExact(int target) {
-            while (run + 1 < runs.runs() && runs.docOf(run + 1) <= target) run++;
-            doc = target;
-            if (run < 0 || runs.docOf(run) != target) return false;
-            next = runs.startOf(run);
-            return true;
-        }
-
-        @Override
-        public int advance(int target) throws IOException {
-            return slowAdvance(target);
-        }
-
-        @Override
-        public int docID() {
-            return doc;
-        }
-
-        @Override
-        public int docValueCount() {
-            return runs.endOf(run) - runs.startOf(run);
-        }
-
-        @Override
-        public long nextValue() {
-            return runs.valueAt(next++);
-        }
-
-        @Override
-        public long cost() {
-            return runs.runs();
-        }
-    }
-
-    private static final class Ordinals extends SortedSetDocValues {
-        private final Numbers ordinals;
-        private final Dictionary dictionary;
         private final BytesRef term = new BytesRef();
 
-        Ordinals(Numbers ordinals, Dictionary dictionary) {
-            this.ordinals = ordinals;
-            this.dictionary = dictionary;
-        }
-
-        @Override
-        public long nextOrd() {
-            return ordinals.nextValue();
+        Dictionary(DraftTerms terms, int[] numbers) {
+            super(DocValues.emptySortedSet());
+            this.terms = terms;
+            this.numbers = numbers;
         }
 
         @Override
         public BytesRef lookupOrd(long ordinal) {
-            return dictionary.terms.read(dictionary.numbers[(int) ordinal], term);
+            return terms.read(numbers[(int) ordinal], term);
         }
 
         @Override
         public long getValueCount() {
-            return dictionary.numbers.length;
+            return numbers.length;
         }
 
         @Override
-        public int docValueCount() {
-            return ordinals.docValueCount();
-        }
+        public TermsEnum termsEnum() {
+            return new FilterLeafReader.FilterTermsEnum(TermsEnum.EMPTY) {
+                private int ordinal = -1;
 
-        @Override
-        public int nextDoc() {
-            return ordinals.nextDoc();
-        }
+                @Override
+                public @Nullable BytesRef next() {
+                    return ++ordinal < numbers.length ? lookupOrd(ordinal) : null;
+                }
 
-        @Override
-        public boolean advanceExact(int target) {
-            return ordinals.advanceExact(target);
-        }
-
-        @Override
-        public int advance(int target) throws IOException {
-            return ordinals.advance(target);
-        }
-
-        @Override
-        public int docID() {
-            return ordinals.docID();
-        }
-
-        @Override
-        public long cost() {
-            return ordinals.cost();
+                @Override
+                public long ord() {
+                    return ordinal;
+                }
+            };
         }
     }
 }

@@ -12,6 +12,8 @@ import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermFrequencyAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.document.InvertableType;
+import org.apache.lucene.document.KeywordField;
+import org.apache.lucene.document.LongField;
 import org.apache.lucene.index.DocValuesSkipIndexType;
 import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.FieldInfo;
@@ -22,6 +24,7 @@ import org.apache.lucene.index.IndexableFieldType;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
 import org.apache.lucene.util.SmallFloat;
+import org.jspecify.annotations.Nullable;
 
 /** What a draft's documents have in one field. */
 final class DraftField {
@@ -34,16 +37,26 @@ final class DraftField {
     static final int OTHER = 16;
 
     final FieldInfo info;
-    final DraftTerms terms = new DraftTerms();
+    final DraftTerms terms;
 
     /** Each is a term's number, with its position in the upper half. */
-    final ValueRuns postings = new ValueRuns();
+    ValueRuns postings;
 
     /** The values, or their numbers if they are terms. */
-    final ValueRuns docValues = new ValueRuns();
+    final ValueRuns docValues;
 
-    final ValueRuns points = new ValueRuns();
-    final ValueRuns norms = new ValueRuns();
+    ValueRuns points;
+    final ValueRuns norms;
+
+    /**
+     * The postings of a keyword and the points of a number repeat its doc values, and are the same object until a value has one
+     * part without the other. This is that part, or 0.
+     */
+    private int repeatedPart;
+
+    // A field's values are of one type or two.
+    private @Nullable IndexableFieldType lastType;
+    private int partsOfLastType;
     private int wantedParts;
     private int partsSeen;
     private int lastTextDoc = -1;
@@ -53,7 +66,7 @@ final class DraftField {
     private int lastStart;
 
     /** @param known the field as a segment of the same writer has it */
-    DraftField(FieldInfo known, int number) {
+    DraftField(FieldInfo known, int number, Growth growth) {
         this.info = new FieldInfo(
                 known.name,
                 number,
@@ -77,6 +90,13 @@ final class DraftField {
                 | (known.getDocValuesType() == DocValuesType.NONE ? 0 : DOC_VALUES)
                 | (known.getPointDimensionCount() == 0 ? 0 : POINTS)
                 | (isPlain(known) ? 0 : OTHER);
+        this.terms = new DraftTerms(growth);
+        this.docValues = new ValueRuns(growth);
+        this.norms = new ValueRuns(growth);
+        if (known.getDocValuesType() == DocValuesType.SORTED_SET) repeatedPart = wantedParts & POSTINGS;
+        if (known.getDocValuesType() == DocValuesType.SORTED_NUMERIC) repeatedPart = wantedParts & POINTS;
+        this.postings = repeatedPart == POSTINGS ? docValues : new ValueRuns(growth);
+        this.points = repeatedPart == POINTS ? docValues : new ValueRuns(growth);
     }
 
     private static boolean isPlain(FieldInfo field) {
@@ -96,8 +116,18 @@ final class DraftField {
     }
 
     /** The parts that a value of this field has. They count toward {@link #isWhole}. */
+    @SuppressWarnings("ReferenceEquality") // Comparing two types takes as long as reading one.
     int notePartsOf(IndexableField value) {
         IndexableFieldType type = value.fieldType();
+        if (type != lastType) {
+            lastType = type;
+            partsOfLastType = partsOf(type);
+        }
+        partsSeen |= partsOfLastType & ~STORED;
+        return partsOfLastType;
+    }
+
+    private int partsOf(IndexableFieldType type) {
         int parts = 0;
         if (type.indexOptions() != IndexOptions.NONE) {
             boolean same = type.indexOptions() == info.getIndexOptions() && type.omitNorms() == info.omitsNorms();
@@ -116,7 +146,6 @@ final class DraftField {
                 || type.docValuesSkipIndexType() != DocValuesSkipIndexType.NONE
                 || type.getAttributes() != null
                 || info.isParentField()) parts |= OTHER;
-        partsSeen |= parts;
         return type.stored() ? parts | STORED : parts;
     }
 
@@ -129,16 +158,33 @@ final class DraftField {
         partsSeen = 0;
     }
 
-    long heapBytes() {
-        return terms.heapBytes()
-                + postings.heapBytes()
-                + docValues.heapBytes()
-                + points.heapBytes()
-                + norms.heapBytes();
-    }
-
     /** It throws for whatever Lucene might refuse. */
     void add(int doc, IndexableField value, int parts, Analyzer analyzer, TokenBatch batch) throws IOException {
+        if (repeatedPart != 0 && !addOnce(doc, value, parts)) separate();
+        if (repeatedPart == 0) addEach(doc, value, parts, analyzer, batch);
+    }
+
+    /** Returns false, with nothing added, unless the value is the same as a doc value and in the repeated part. */
+    private boolean addOnce(int doc, IndexableField value, int parts) {
+        if ((parts & ~STORED) != (DOC_VALUES | repeatedPart)) return false;
+        if (repeatedPart == POSTINGS && value instanceof KeywordField) {
+            docValues.add(doc, terms.numberOf(value.binaryValue()));
+        } else if (repeatedPart == POINTS && value instanceof LongField) {
+            docValues.add(doc, value.numericValue().longValue());
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private void separate() {
+        if (repeatedPart == POSTINGS) postings = docValues.copy();
+        else points = docValues.copy();
+        repeatedPart = 0;
+    }
+
+    private void addEach(int doc, IndexableField value, int parts, Analyzer analyzer, TokenBatch batch)
+            throws IOException {
         int term = -1;
         if ((parts & POSTINGS) != 0 && value.invertableType() == InvertableType.BINARY) {
             require(info.getIndexOptions() == IndexOptions.DOCS
@@ -202,8 +248,9 @@ final class DraftField {
                 position = Math.addExact(position, step);
                 require(position >= 0 && position <= IndexWriter.MAX_POSITION && (step > 0 || length > 0));
                 if (step > 0) length++;
-                postings.add(doc, ((long) position << Integer.SIZE) | batch.numbers[i]);
+                batch.occurrences[i] = ((long) position << Integer.SIZE) | batch.numbers[i];
             }
+            postings.addAll(doc, batch.occurrences, count);
         }
     }
 

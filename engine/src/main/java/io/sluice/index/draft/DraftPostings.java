@@ -24,21 +24,26 @@ final class DraftPostings extends Terms {
     /** Each is a document, with a position in the upper half. */
     private final long[] occurrences;
 
-    DraftPostings(FieldInfo info, DraftTerms terms, int[] inOrder, ValueRuns byDoc) {
+    DraftPostings(FieldInfo info, DraftTerms terms, int[] inOrder, ValueRuns byDoc, int[] newDocs) {
         this.info = info;
         this.terms = terms.gathered(inOrder);
         this.starts = new int[inOrder.length + 1];
         this.occurrences = new long[byDoc.size()];
         int[] next = new int[inOrder.length];
         for (int at = 0; at < byDoc.size(); at++) next[(int) byDoc.valueAt(at)]++;
+        for (int run = 0; run < byDoc.runs(); run++) {
+            if (newDocs[byDoc.docOf(run)] >= 0) continue;
+            for (int at = byDoc.startOf(run); at < byDoc.endOf(run); at++) next[(int) byDoc.valueAt(at)]--;
+        }
         for (int rank = 0; rank < inOrder.length; rank++) {
             starts[rank + 1] = starts[rank] + next[inOrder[rank]];
             next[inOrder[rank]] = starts[rank];
         }
-        for (int run = 0; run < byDoc.runs(); run++) {
-            for (int at = byDoc.startOf(run); at < byDoc.endOf(run); at++) {
+        for (int run : byDoc.runsInOrder(newDocs)) {
+            int doc = newDocs[byDoc.docOf(run)];
+            for (int at = byDoc.startOf(run), end = byDoc.endOf(run); at < end; at++) {
                 long value = byDoc.valueAt(at);
-                occurrences[next[(int) value]++] = (value & (-1L << Integer.SIZE)) | byDoc.docOf(run);
+                occurrences[next[(int) value]++] = (value & (-1L << Integer.SIZE)) | doc;
             }
         }
     }

@@ -1,6 +1,7 @@
 package io.sluice.index.draft;
 
 import io.sluice.index.document.MetadataFields;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -19,6 +20,7 @@ import org.apache.lucene.codecs.PointsReader;
 import org.apache.lucene.codecs.StoredFieldsReader;
 import org.apache.lucene.codecs.TermVectorsReader;
 import org.apache.lucene.index.CodecReader;
+import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.LeafMetaData;
@@ -39,6 +41,7 @@ final class DraftReader extends CodecReader {
     private final Map<String, ValueRuns> points = new HashMap<>();
     private final Map<String, ValueRuns> norms = new HashMap<>();
     private final DraftDocValues docValues = new DraftDocValues();
+    private final RadixSort sort = new RadixSort();
 
     /** @param newDocs each document's id in the segment, or -1 if it is left out */
     DraftReader(Collection<DraftField> fields, DraftStoredFields stored, int[] newDocs, int docs, boolean hasBlocks) {
@@ -56,15 +59,13 @@ final class DraftReader extends CodecReader {
     /** Returns whether any document that is left has the field. */
     private boolean take(DraftField field, int[] newDocs) {
         String name = field.info.name;
-        int[] inOrder = field.terms.inOrder();
+        int[] inOrder = field.terms.inOrder(sort);
         ValueRuns values = field.docValues.renumbered(newDocs);
         if (field.hasTermsAsDocValues()) docValues.addTerms(name, values, field.terms, inOrder);
         else docValues.addNumbers(name, values);
         // Postings are the bulk of a draft, so only one field's are copied at a time.
         if (field.postings.keepsAny(newDocs))
-            postings.put(
-                    name,
-                    () -> new DraftPostings(field.info, field.terms, inOrder, field.postings.renumbered(newDocs)));
+            postings.put(name, () -> new DraftPostings(field.info, field.terms, inOrder, field.postings, newDocs));
         if (field.points.keepsAny(newDocs)) points.put(name, field.points.renumbered(newDocs));
         if (field.norms.keepsAny(newDocs)) norms.put(name, field.norms.renumbered(newDocs));
         return values.runs() > 0 || postings.containsKey(name) || points.containsKey(name) || norms.containsKey(name);
@@ -183,8 +184,9 @@ final class DraftReader extends CodecReader {
 
     private final class Norms extends NormsProducer {
         @Override
-        public NumericDocValues getNorms(FieldInfo field) {
-            return DraftDocValues.single(Objects.requireNonNull(norms.get(field.name)));
+        public NumericDocValues getNorms(FieldInfo field) throws IOException {
+            return Column.of(Objects.requireNonNull(norms.get(field.name)), DocValues.emptySortedSet())
+                    .getNumeric(field);
         }
 
         @Override

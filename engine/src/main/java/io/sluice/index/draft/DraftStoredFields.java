@@ -20,8 +20,8 @@ final class DraftStoredFields extends StoredFieldsReader {
     /** Documents are read in their order. */
     private int run;
 
-    DraftStoredFields() {
-        this(new ArrayList<>(), new ArrayList<>(), new ValueRuns());
+    DraftStoredFields(Growth growth) {
+        this(new ArrayList<>(), new ArrayList<>(), new ValueRuns(growth));
     }
 
     private DraftStoredFields(List<FieldInfo> fields, List<byte[]> values, ValueRuns places) {
@@ -34,6 +34,15 @@ final class DraftStoredFields extends StoredFieldsReader {
         places.add(doc, values.size());
         fields.add(field);
         values.add(value.length == value.bytes.length ? value.bytes : BytesRef.deepCopyOf(value).bytes);
+    }
+
+    /** The place of the last document's first value. */
+    int startOfLast() {
+        return places.startOf(places.runs() - 1);
+    }
+
+    void set(int place, byte[] value) {
+        values.set(place, value);
     }
 
     DraftStoredFields renumbered(int[] newDocs) {

@@ -17,9 +17,6 @@ final class DraftTerms {
     /** A round of sorting packs this many bytes of a term, their count and its number in a long. */
     private static final int BYTES_A_ROUND = 5;
 
-    /** Its slots in a table that is a quarter full, and its start. */
-    private static final int BYTES_FOR_A_TERM = 72;
-
     /** It differs from run to run, so that no input can be made to collide. */
     private static final long SCATTER = (0x9E3779B97F4A7C15L * (2L * StringHelper.GOOD_FAST_HASH_SEED + 1)) | 1;
 
@@ -35,13 +32,14 @@ final class DraftTerms {
     private byte[] bytes = new byte[32];
 
     private int size;
+    private final Growth growth;
+
+    DraftTerms(Growth growth) {
+        this.growth = growth;
+    }
 
     int size() {
         return size;
-    }
-
-    long heapBytes() {
-        return (long) size * BYTES_FOR_A_TERM + bytes.length;
     }
 
     int numberOf(BytesRef term) {
@@ -124,7 +122,11 @@ final class DraftTerms {
             throw new IllegalArgumentException("a draft has no room for this term");
         int start = starts[size];
         int needed = Math.addExact(start, term.length + Long.BYTES);
-        if (needed > bytes.length) bytes = ArrayUtil.grow(bytes, Math.addExact(needed, start / 2));
+        if (needed > bytes.length) {
+            growth.bytes -= bytes.length;
+            bytes = ArrayUtil.grow(bytes, Math.addExact(needed, start / 2));
+            growth.bytes += bytes.length;
+        }
         System.arraycopy(term.bytes, term.offset, bytes, start, term.length);
         starts[size + 1] = start + term.length;
         slots[slot] = head;
@@ -135,6 +137,7 @@ final class DraftTerms {
 
     private void grow() {
         long[] old = slots;
+        growth.bytes += (long) Long.BYTES * old.length + (long) Integer.BYTES * size;
         slots = new long[2 * old.length];
         starts = Arrays.copyOf(starts, 2 * size + 1);
         for (int from = 0; from < old.length; from += 2) {
@@ -174,7 +177,7 @@ final class DraftTerms {
     }
 
     /** The terms' numbers, in the order of their bytes. */
-    int[] inOrder() {
+    int[] inOrder(RadixSort sort) {
         long[] packed = new long[size];
         Arrays.setAll(packed, number -> number);
         // Each three are the start and end of terms that tie so far, and the bytes that they share.
@@ -184,7 +187,7 @@ final class DraftTerms {
             int end = ties[--left];
             int start = ties[--left];
             for (int i = start; i < end; i++) packed[i] = packedFrom(numberIn(packed[i]), shared);
-            Arrays.sort(packed, start, end);
+            sort.sort(packed, start, end, NUMBER_BITS);
             for (int from = start, to = start + 1; from < end; from = to++) {
                 while (to < end && packed[to] >> NUMBER_BITS == packed[from] >> NUMBER_BITS) to++;
                 if (to - from == 1) continue;
@@ -204,7 +207,7 @@ final class DraftTerms {
         int at = starts[number] + offset;
         int count = Math.min(BYTES_A_ROUND, starts[number + 1] - at);
         long head = Long.reverseBytes(longAt(bytes, at) & ((1L << (Byte.SIZE * count)) - 1));
-        return (head | ((long) count << NUMBER_BITS) | number) ^ Long.MIN_VALUE;
+        return head | ((long) count << NUMBER_BITS) | number;
     }
 
     private static int numberIn(long packed) {

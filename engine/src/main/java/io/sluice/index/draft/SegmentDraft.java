@@ -1,12 +1,15 @@
 package io.sluice.index.draft;
 
 import io.sluice.index.document.MetadataFields;
+import io.sluice.index.document.StoredDocument;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.FieldInfo;
@@ -39,19 +42,23 @@ public final class SegmentDraft {
     private final Map<String, FieldInfo> knownFields;
     private final Analyzer analyzer;
     private final Map<String, DraftField> fields = new HashMap<>();
-    private final DraftStoredFields stored = new DraftStoredFields();
+    private final Growth growth = new Growth();
+    private final DraftStoredFields stored = new DraftStoredFields(growth);
     private final TokenBatch batch = new TokenBatch();
     private int docs;
+    private int writtenDocs;
 
     // For each block. An object for each would be copied by the collector.
     private final List<String> ids = new ArrayList<>();
     private int[] firstDocs = {};
     private int[] roots = {};
+    private int[] headerPlaces = {};
+    private int[] seqNoPlaces = {};
+    private final BitSet pending = new BitSet();
 
     // The field and the parts of each value of the block at hand.
     private final List<DraftField> targets = new ArrayList<>();
     private int[] parts = {};
-    private long heapBytes;
 
     /** @param knownFields those that Lucene has accepted for this writer, and so will accept again */
     public SegmentDraft(Map<String, FieldInfo> knownFields, Analyzer analyzer) {
@@ -59,8 +66,9 @@ public final class SegmentDraft {
         this.analyzer = analyzer;
     }
 
-    public int docs() {
-        return docs;
+    /** Of the blocks that it has taken, and that are not pending. */
+    public int writtenDocs() {
+        return writtenDocs;
     }
 
     public boolean hasRoomFor(int more) {
@@ -69,7 +77,7 @@ public final class SegmentDraft {
 
     /** Without the bytes of stored values, which it shares with the caller. */
     public long heapBytes() {
-        return heapBytes;
+        return growth.bytes;
     }
 
     /**
@@ -97,7 +105,36 @@ public final class SegmentDraft {
         roots = ArrayUtil.grow(roots, number + 1);
         firstDocs[number] = firstDoc;
         roots[number] = docs - 1;
+        writtenDocs += block.size();
         return number;
+    }
+
+    /**
+     * The same for a document of {@link MetadataFields#blockOf} that may yet not be written, and lacks its sequence number. It is
+     * left out of the segment unless it is {@linkplain #confirm confirmed}.
+     */
+    public int addPending(String id, List<List<IndexableField>> block) {
+        int number = add(id, block);
+        if (number == NOT_TAKEN) return number;
+        headerPlaces = ArrayUtil.grow(headerPlaces, number + 1);
+        seqNoPlaces = ArrayUtil.grow(seqNoPlaces, number + 1);
+        headerPlaces[number] = stored.startOfLast();
+        seqNoPlaces[number] = seqNos().size() - 1;
+        pending.set(number);
+        writtenDocs -= block.size();
+        return number;
+    }
+
+    /** The document differs from the pending one only in what its header holds. */
+    public void confirm(int block, StoredDocument document) {
+        stored.set(headerPlaces[block], document.encodeHeader());
+        seqNos().setValueAt(seqNoPlaces[block], document.seqNo());
+        pending.clear(block);
+        writtenDocs += roots[block] - firstDocs[block] + 1;
+    }
+
+    private ValueRuns seqNos() {
+        return Objects.requireNonNull(fields.get(MetadataFields.SEQ_NO)).docValues;
     }
 
     private boolean findTargets(List<IndexableField> document) {
@@ -120,27 +157,22 @@ public final class SegmentDraft {
         if (field != null) return field;
         FieldInfo known = knownFields.get(name);
         if (known == null) return null;
-        field = new DraftField(known, fields.size());
+        field = new DraftField(known, fields.size(), growth);
         fields.put(name, field);
-        heapBytes += BYTES_FOR_A_FIELD;
+        growth.bytes += BYTES_FOR_A_FIELD;
         return field;
     }
 
     /** Returns where the next document's targets start. */
     private int add(List<IndexableField> document, int firstTarget) throws IOException {
         int doc = docs++;
-        heapBytes += BYTES_FOR_A_DOCUMENT;
+        growth.bytes += BYTES_FOR_A_DOCUMENT;
         int next = firstTarget;
         for (IndexableField value : document) {
             DraftField field = targets.get(next);
             if ((parts[next] & DraftField.STORED) != 0)
                 stored.add(doc, field.info, value.storedValue().getBinaryValue());
-            long before = field.heapBytes();
-            try {
-                field.add(doc, value, parts[next++], analyzer, batch);
-            } finally {
-                heapBytes += field.heapBytes() - before;
-            }
+            field.add(doc, value, parts[next++], analyzer, batch);
         }
         return next;
     }
@@ -153,7 +185,7 @@ public final class SegmentDraft {
         boolean hasNested = false;
         for (long key : sortKeys()) {
             int block = (int) key & (MOST_DOCS - 1);
-            if (!survivors.has(ids.get(block), block)) continue;
+            if (pending.get(block) || !survivors.has(ids.get(block), block)) continue;
             hasNested |= roots[block] > firstDocs[block];
             for (int doc = firstDocs[block]; doc <= roots[block]; doc++) newDocs[doc] = kept++;
         }
@@ -165,7 +197,7 @@ public final class SegmentDraft {
         long[] byDoc = new long[docs];
         DraftField order = fields.get(MetadataFields.ORDER_KEY);
         if (order != null) {
-            int[] inOrder = order.terms.inOrder();
+            int[] inOrder = order.terms.inOrder(new RadixSort());
             long[] ranks = new long[inOrder.length];
             for (int rank = 0; rank < ranks.length; rank++) ranks[inOrder[rank]] = rank + 1L;
             for (int run = 0; run < order.docValues.runs(); run++)

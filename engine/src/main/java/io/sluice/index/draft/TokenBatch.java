@@ -12,6 +12,7 @@ final class TokenBatch {
     final long[] heads = new long[SIZE];
     final long[] tails = new long[SIZE];
     final int[] numbers = new int[SIZE];
+    final long[] occurrences = new long[SIZE];
 
     @Nullable
     ListedTokens reusable;

@@ -1,9 +1,11 @@
 package io.sluice.index.draft;
 
 import java.util.Arrays;
+import org.apache.lucene.index.SortedNumericDocValues;
 
 /** A run of longs for each document that has any, in the order of the documents. */
-final class ValueRuns {
+public final class ValueRuns {
+    private final Growth growth;
     private int[] docs;
 
     /** One longer than {@link #docs}, since each run ends where the next starts. */
@@ -13,25 +15,65 @@ final class ValueRuns {
     private int runs;
     private int size;
 
-    ValueRuns() {
-        this(0, 0);
+    ValueRuns(Growth growth) {
+        this(0, 0, growth);
     }
 
-    ValueRuns(int expectedRuns, int expectedValues) {
+    public ValueRuns(int expectedRuns, int expectedValues) {
+        this(expectedRuns, expectedValues, new Growth());
+    }
+
+    private ValueRuns(int expectedRuns, int expectedValues, Growth growth) {
+        this.growth = growth;
         docs = new int[expectedRuns];
         starts = new int[expectedRuns + 1];
         values = new long[expectedValues];
     }
 
-    void add(int doc, long value) {
+    public void add(int doc, long value) {
         if (!endsWith(doc)) startRun(doc);
-        if (size == values.length) values = Arrays.copyOf(values, 2 * size + 4);
+        if (size == values.length) makeRoomFor(1);
         values[size++] = value;
         starts[runs] = size;
     }
 
+    /** The first so many of them. */
+    void addAll(int doc, long[] more, int count) {
+        if (!endsWith(doc)) startRun(doc);
+        if (size + count > values.length) makeRoomFor(count);
+        System.arraycopy(more, 0, values, size, count);
+        size += count;
+        starts[runs] = size;
+    }
+
+    private void makeRoomFor(int count) {
+        int length = Math.addExact(Math.multiplyExact(2, size), count + 3);
+        growth.bytes += (long) Long.BYTES * (length - values.length);
+        values = Arrays.copyOf(values, length);
+    }
+
+    ValueRuns copy() {
+        ValueRuns copy = new ValueRuns(growth);
+        copy.docs = docs.clone();
+        copy.starts = starts.clone();
+        copy.values = values.clone();
+        copy.runs = runs;
+        copy.size = size;
+        growth.bytes += (long) Long.BYTES * (docs.length + values.length);
+        return copy;
+    }
+
+    SortedNumericDocValues iterator() {
+        return RunCursor.over(this);
+    }
+
+    void setValueAt(int place, long value) {
+        values[place] = value;
+    }
+
     private void startRun(int doc) {
         if (runs == docs.length) {
+            growth.bytes += 2L * Integer.BYTES * (runs + 4);
             docs = Arrays.copyOf(docs, 2 * runs + 4);
             starts = Arrays.copyOf(starts, docs.length + 1);
         }
@@ -52,7 +94,7 @@ final class ValueRuns {
         return runs;
     }
 
-    int size() {
+    public int size() {
         return size;
     }
 
@@ -72,30 +114,40 @@ final class ValueRuns {
         return values[place];
     }
 
-    long heapBytes() {
-        return (long) Long.BYTES * (docs.length + values.length);
-    }
-
     /** Whether {@link #renumbered} would leave any values. */
     boolean keepsAny(int[] newDocs) {
         return Arrays.stream(docs, 0, runs).anyMatch(doc -> newDocs[doc] >= 0);
     }
 
-    /** @param newDocs each document's id in the segment, or -1 if it is left out */
+    /**
+     * The runs that are left, in the order of the segment.
+     *
+     * @param newDocs each document's id in the segment, or -1 if it is left out
+     */
+    int[] runsInOrder(int[] newDocs) {
+        int[] order = new int[newDocs.length + 1];
+        for (int run = 0; run < runs; run++) order[newDocs[docs[run]] + 1] = run + 1;
+        int count = 0;
+        for (int doc = 1; doc < order.length; doc++) {
+            int next = order[doc];
+            order[count] = next - 1;
+            count += Math.min(next, 1);
+        }
+        return Arrays.copyOf(order, count);
+    }
+
+    /** @param newDocs as above */
     ValueRuns renumbered(int[] newDocs) {
         if (runs == 0) return this;
-        int[] runAfter = new int[newDocs.length];
-        for (int run = 0; run < runs; run++) {
-            if (newDocs[docs[run]] >= 0) runAfter[newDocs[docs[run]]] = run + 1;
-        }
         ValueRuns moved = new ValueRuns(runs, size);
-        for (int doc = 0; doc < runAfter.length; doc++) {
-            int next = runAfter[doc];
-            if (next == 0) continue;
-            for (int at = starts[next - 1]; at < starts[next]; at++) moved.values[moved.size++] = values[at];
-            moved.docs[moved.runs++] = doc;
-            moved.starts[moved.runs] = moved.size;
+        int at = 0;
+        for (int run : runsInOrder(newDocs)) {
+            if (size == runs) moved.values[at++] = values[run];
+            else for (int from = starts[run]; from < starts[run + 1]; from++) moved.values[at++] = values[from];
+            moved.docs[moved.runs++] = newDocs[docs[run]];
+            moved.starts[moved.runs] = at;
         }
+        moved.size = at;
         return moved;
     }
 

@@ -1,6 +1,7 @@
 package io.sluice.index.writer;
 
 import io.sluice.index.document.MetadataFields;
+import io.sluice.index.document.StoredDocument;
 import io.sluice.index.draft.SegmentDraft;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.Predicate;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.FieldInfo;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * The documents of a load that wait in {@link SegmentDraft}s. Lucene hears of them, and of what they replace, only at the next flush.
  * That sets them aside in an instant, so a load goes on while they are written. Several threads may write at once, for different ids.
  */
-final class Drafts {
+public final class Drafts {
     private static final long MERGED_AWAY = -1;
 
     /**
@@ -41,6 +43,21 @@ final class Drafts {
             int block,
             @Nullable DocLocation replaced) {
         static final Latest IN_LUCENE = new Latest(null, 0, null);
+    }
+
+    /** A document's place in a draft. */
+    public static final class Pending {
+        private final Generation generation;
+        private final SegmentDraft draft;
+        private final int block;
+        final int docs;
+
+        private Pending(Generation generation, SegmentDraft draft, int block, int docs) {
+            this.generation = generation;
+            this.draft = draft;
+            this.block = block;
+            this.docs = docs;
+        }
     }
 
     /** What has come since the last flush began. */
@@ -82,26 +99,84 @@ final class Drafts {
         long stamp = adding.readLock();
         try {
             Generation generation = current;
-            SegmentDraft draft = generation.idle.pollFirst();
-            if (draft == null || !draft.hasRoomFor(block.size())) {
-                draft = new SegmentDraft(knownFields, analyzer);
-                generation.all.add(draft);
-            }
-            long before = draft.heapBytes();
-            int docsBefore = draft.docs();
-            int number = draft.add(id, block);
-            heapBytes.add(draft.heapBytes() - before);
-            docs.addAndGet(draft.docs() - docsBefore);
-            generation.idle.addFirst(draft);
-            if (number == SegmentDraft.NOT_TAKEN) return false;
+            return withDraft(generation, block.size(), draft -> {
+                int number = draft.add(id, block);
+                if (number == SegmentDraft.NOT_TAKEN) return false;
+                onWritten(id, new Pending(generation, draft, number, block.size()), knownNew, replaced);
+                return true;
+            });
+        } finally {
+            adding.unlockRead(stamp);
+        }
+    }
 
-            if (!knownNew || generation.rewritten.containsKey(id))
-                generation.rewritten.put(id, new Latest(draft, number, replaced));
-            if (!generation.hasDocuments) generation.hasDocuments = true;
+    /** Drafts documents that count only once they are {@linkplain #confirm confirmed}. The result is null for those that it cannot. */
+    @Nullable
+    Pending[] addPending(List<String> ids, List<List<List<IndexableField>>> blocks) {
+        @Nullable Pending[] added = new Pending[ids.size()];
+        int docsInAll = blocks.stream().mapToInt(List::size).sum();
+        if (docsInAll > SegmentDraft.MOST_DOCS) return added;
+        long stamp = adding.readLock();
+        try {
+            Generation generation = current;
+            withDraft(generation, docsInAll, draft -> {
+                for (int i = 0; i < added.length; i++) {
+                    int number = draft.addPending(ids.get(i), blocks.get(i));
+                    if (number != SegmentDraft.NOT_TAKEN)
+                        added[i] = new Pending(
+                                generation, draft, number, blocks.get(i).size());
+                }
+                return true;
+            });
+            return added;
+        } finally {
+            adding.unlockRead(stamp);
+        }
+    }
+
+    private boolean withDraft(Generation generation, int moreDocs, Predicate<SegmentDraft> work) {
+        SegmentDraft draft = generation.idle.pollFirst();
+        if (draft == null || !draft.hasRoomFor(moreDocs)) {
+            draft = new SegmentDraft(knownFields, analyzer);
+            generation.all.add(draft);
+        }
+        boolean result;
+        // Another thread may be confirming one of its earlier blocks.
+        synchronized (draft) {
+            long before = draft.heapBytes();
+            result = work.test(draft);
+            heapBytes.add(draft.heapBytes() - before);
+        }
+        generation.idle.addFirst(draft);
+        return result;
+    }
+
+    /** Whether no flush has dropped it yet. */
+    boolean holds(Pending pending) {
+        return pending.generation.equals(current);
+    }
+
+    /** As {@link #add}. It returns false if a flush has come between. */
+    boolean confirm(Pending pending, StoredDocument document, boolean knownNew, @Nullable DocLocation replaced) {
+        long stamp = adding.readLock();
+        try {
+            if (!holds(pending)) return false;
+            synchronized (pending.draft) {
+                pending.draft.confirm(pending.block, document);
+            }
+            onWritten(document.id(), pending, knownNew, replaced);
             return true;
         } finally {
             adding.unlockRead(stamp);
         }
+    }
+
+    private void onWritten(String id, Pending written, boolean knownNew, @Nullable DocLocation replaced) {
+        Generation generation = written.generation;
+        docs.addAndGet(written.docs);
+        if (!knownNew || generation.rewritten.containsKey(id))
+            generation.rewritten.put(id, new Latest(written.draft, written.block, replaced));
+        if (!generation.hasDocuments) generation.hasDocuments = true;
     }
 
     /** Has Lucene replace or delete the document with this id. If Lucene refuses, a drafted one stays too. */
@@ -201,7 +276,7 @@ final class Drafts {
 
     private void forget(SegmentDraft draft) {
         heapBytes.add(-draft.heapBytes());
-        docs.addAndGet(-draft.docs());
+        docs.addAndGet(-draft.writtenDocs());
     }
 
     /** Notes the fields that Lucene has accepted, while a load lasts. Flushes call it. */

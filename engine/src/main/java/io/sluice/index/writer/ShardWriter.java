@@ -18,6 +18,7 @@ import io.sluice.shard.IndexFile;
 import io.sluice.shard.PrimaryLink;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.CorruptIndexException;
@@ -142,11 +143,50 @@ public final class ShardWriter implements Closeable {
             @Nullable DocLocation replaced)
             throws IOException {
         lucene.ensureOpen();
-        List<List<IndexableField>> block = MetadataFields.blockOf(document, fields);
-        lucene.merges.order.addKeyTo(block.getLast());
+        List<List<IndexableField>> block = blockOf(document, fields);
         if (docsInShard() + block.size() <= DocumentLimit.forWrites()) add(document.id(), block, knownNew, replaced);
         else addNearLimit(document.id(), block, knownNew);
         unflushed.add(fields);
+    }
+
+    private List<List<IndexableField>> blockOf(StoredDocument document, List<? extends IndexableField> fields) {
+        List<List<IndexableField>> block = MetadataFields.blockOf(document, fields);
+        lucene.merges.order.addKeyTo(block.getLast());
+        return block;
+    }
+
+    public boolean isLoading() {
+        return lucene.isLoading();
+    }
+
+    /**
+     * Does most of the work of {@link #put} for documents of a load that have just been parsed, while their fields are in this core's
+     * cache. Their headers need not be right, and nothing shows of one unless it is {@linkplain #confirm confirmed}. The result is
+     * null for those that must be put.
+     */
+    public Drafts.@Nullable Pending[] draftAhead(List<StoredDocument> documents, List<List<IndexableField>> fields) {
+        List<String> ids = new ArrayList<>(documents.size());
+        List<List<List<IndexableField>>> blocks = new ArrayList<>(documents.size());
+        for (int i = 0; i < documents.size(); i++) {
+            ids.add(documents.get(i).id());
+            blocks.add(blockOf(documents.get(i), fields.get(i)));
+            unflushed.add(fields.get(i));
+        }
+        return drafts.addPending(ids, blocks);
+    }
+
+    /** Whether it can probably still be confirmed. */
+    public boolean holds(Drafts.Pending drafted) {
+        return drafts.holds(drafted);
+    }
+
+    /** As {@link #put}. If it returns false nothing has changed, and the document must be put after all. */
+    public boolean confirm(
+            Drafts.Pending drafted, StoredDocument document, boolean knownNew, @Nullable DocLocation replaced)
+            throws IOException {
+        lucene.ensureOpen();
+        return docsInShard() + drafted.docs <= DocumentLimit.forWrites()
+                && drafts.confirm(drafted, document, knownNew, replaced);
     }
 
     /**

@@ -2,7 +2,6 @@ package io.sluice.write.primary;
 
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.Amendment;
-import io.sluice.index.document.MetadataFields;
 import io.sluice.index.folder.DiskHeadroom;
 import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.write.Document;
@@ -33,7 +32,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One pass over a batch of writes, in its shard's turn. {@link #prepare} does the reading and parsing and changes
- * nothing, so it needs no lock; {@link #apply} changes the index.
+ * nothing that shows, so it needs no lock; {@link #apply} changes the index.
  */
 final class Batch {
     /** A small update can stand for a large document, so the request's own size does not bound a batch's. */
@@ -74,6 +73,7 @@ final class Batch {
     private final int threads;
     private final IndexedAhead ahead;
     private final AtomicLong loadedBytes = new AtomicLong();
+    private final long bufferedBefore;
 
     /** How many of the operations are applied; see {@link IgnoredValues} and {@link #cutIfPassIsOver}. */
     private int length;
@@ -112,6 +112,7 @@ final class Batch {
         this.originals = originals;
         this.prepared = new Decision[operations.size()];
         this.length = operations.size();
+        this.bufferedBefore = documents.unflushedBytes();
     }
 
     /**
@@ -132,9 +133,10 @@ final class Batch {
         documents
                 .helpers()
                 .forEach(
-                        firsts.length,
+                        Math.ceilDiv(firsts.length, IndexedAhead.DOCUMENTS_FOR_A_THREAD),
                         Math.min(deciders, firsts.length / IndexedAhead.DOCUMENTS_FOR_A_THREAD),
-                        piece -> prepared[firsts[piece]] = decide(operations.get(firsts[piece])));
+                        piece -> decideAndDraft(firsts, piece * IndexedAhead.DOCUMENTS_FOR_A_THREAD));
+        documents.measureBuffers();
         documents.pace().onRead(loadedBytes.get());
         for (int position : firsts)
             prepared[position] = withinDocumentLimit(Objects.requireNonNull(prepared[position]));
@@ -153,6 +155,13 @@ final class Batch {
                         || needs.values().stream().anyMatch(need -> need.costlyRefusal() != null)
                         || decider.schema().mayMapIgnoredValues())) needs = rehearse(term);
         return hasNewFields(needs) ? needs : Map.of();
+    }
+
+    private void decideAndDraft(int[] firsts, int from) throws IOException {
+        int[] positions =
+                Arrays.copyOfRange(firsts, from, Math.min(firsts.length, from + IndexedAhead.DOCUMENTS_FOR_A_THREAD));
+        for (int position : positions) prepared[position] = decide(operations.get(position));
+        if (!memory.isHeavy()) ahead.draft(positions, prepared);
     }
 
     /** Ends the batch ahead of a later write that there was no time to look over. The router sends the rest again. */
@@ -260,8 +269,7 @@ final class Batch {
     /** The decision, or its refusal. How many nested objects a write has is known only once its fields are mapped. */
     private Decision withinDocumentLimit(Decision decision) {
         SluiceException refusal = switch (decision) {
-            case Decision.Write write
-            when write.source() != null -> space.tryAddDocs(MetadataFields.docsIn(write.fields()));
+            case Decision.Write write when write.source() != null -> space.tryAddDocs(write.docs());
             case Decision.NeedsMapping _ -> space.tryAddDocs(1);
             default -> null;
         };
@@ -375,7 +383,6 @@ final class Batch {
     }
 
     void apply(long term) throws IOException {
-        long bufferedBefore = documents.unflushedBytes();
         applyOperations(term);
         if (written.isEmpty()) return;
         // Lucene's buffer shows what the claims of memory miss, such as one text that many fields index.

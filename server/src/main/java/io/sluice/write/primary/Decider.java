@@ -4,6 +4,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.index.document.Amendment;
 import io.sluice.index.document.Amendment.Edit;
 import io.sluice.index.document.IndexedBy;
+import io.sluice.index.document.MetadataFields;
 import io.sluice.json.RawJson;
 import io.sluice.mapping.CutInput;
 import io.sluice.mapping.DocumentParser;
@@ -204,6 +205,7 @@ record Decider(
                 null,
                 null,
                 List.of(),
+                0,
                 IndexedBy.UNKNOWN,
                 false,
                 null);
@@ -242,7 +244,15 @@ record Decider(
                 Result result = exists(current) ? Result.UPDATED : Result.CREATED;
                 boolean reroutes = current != null && !current.deleted() && !Objects.equals(current.routing(), routing);
                 yield new Decision.Write(
-                        result, version, routing, source, fields, today, reroutes, held == null ? null : held.place());
+                        result,
+                        version,
+                        routing,
+                        source,
+                        fields,
+                        MetadataFields.docsIn(fields),
+                        today,
+                        reroutes,
+                        held == null ? null : held.place());
             }
             case ParsedDocument.NeedsMapping needed ->
                 new Decision.NeedsMapping(operation.id(), version, routing, source, needed.addition());

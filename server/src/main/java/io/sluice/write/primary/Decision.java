@@ -29,6 +29,7 @@ sealed interface Decision {
 
     /** A write that lacks only its sequence number. A delete has no source and no fields.
      *
+     * @param docs how many Lucene documents the fields make
      * @param reroutes whether it replaces a document that had another routing key
      * @param replaced where the document that it replaces was found, if in a segment
      */
@@ -38,6 +39,7 @@ sealed interface Decision {
             @Nullable String routing,
             byte @Nullable [] source,
             List<IndexableField> fields,
+            int docs,
             IndexedBy indexedBy,
             boolean reroutes,
             @Nullable DocLocation replaced)

@@ -4,6 +4,7 @@ import io.sluice.index.document.Amendment;
 import io.sluice.index.document.IndexedBy;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.writer.DocLocation;
+import io.sluice.index.writer.Drafts;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.runtime.HelperPool;
 import io.sluice.write.Document;
@@ -12,6 +13,7 @@ import io.sluice.write.Revision;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -97,9 +99,26 @@ final class ShardDocuments {
      *
      * @throws IllegalArgumentException if Lucene refuses a field, in which case nothing has changed
      */
-    void store(Document document, Decision.Write write) throws IOException {
-        index(document, write);
+    void store(Document document, Decision.Write write, Drafts.@Nullable Pending drafted) throws IOException {
+        if (drafted == null
+                || !writer.confirm(
+                        drafted, stored(document, write.indexedBy()), write.findsNothing(), write.replaced()))
+            index(document, write);
+        else if (write.result() == Outcome.Result.CREATED) pace.onCreated();
         remember(document, write.indexedBy());
+    }
+
+    boolean isLoading() {
+        return writer.isLoading();
+    }
+
+    /** As {@link ShardWriter#draftAhead}. Several threads may call it at once. */
+    Drafts.@Nullable Pending[] draftAhead(List<StoredDocument> unnumbered, List<List<IndexableField>> fields) {
+        return writer.draftAhead(unnumbered, fields);
+    }
+
+    boolean holds(Drafts.Pending drafted) {
+        return writer.holds(drafted);
     }
 
     /** The first half of {@link #store}. Several threads may call it at once, for different ids. */
@@ -120,24 +139,20 @@ final class ShardDocuments {
             boolean knownNew,
             @Nullable DocLocation replaced)
             throws IOException {
+        if (!document.deleted()) writer.put(stored(document, indexedBy), fields, knownNew, replaced);
+        else if (!knownNew) writer.delete(document.id());
+    }
+
+    private static StoredDocument stored(Document document, IndexedBy indexedBy) {
         Revision revision = document.revision();
-        byte[] source = document.source();
-        if (source != null) {
-            writer.put(
-                    new StoredDocument(
-                            document.id(),
-                            document.routing(),
-                            revision.version(),
-                            revision.seqNo(),
-                            revision.term(),
-                            indexedBy,
-                            source),
-                    fields,
-                    knownNew,
-                    replaced);
-        } else if (!knownNew) {
-            writer.delete(document.id());
-        }
+        return new StoredDocument(
+                document.id(),
+                document.routing(),
+                revision.version(),
+                revision.seqNo(),
+                revision.term(),
+                indexedBy,
+                Objects.requireNonNull(document.source()));
     }
 
     /** The second half, which is called in the order of sequence numbers. */

@@ -24,13 +24,19 @@ final class HeapNorms extends NormsProducer {
 
     @Override
     public NumericDocValues getNorms(FieldInfo field) throws IOException {
+        return new Cursor(of(field));
+    }
+
+    /** By document. It is empty if the field has none. */
+    byte[] of(FieldInfo field) throws IOException {
+        if (!field.hasNorms()) return new byte[0];
         if (field.number != loadedField) {
             norms = new byte[maxDoc];
             NumericDocValues values = stored.getNorms(field);
             while (values.nextDoc() < maxDoc) norms[values.docID()] = (byte) values.longValue();
             loadedField = field.number;
         }
-        return new Cursor(norms);
+        return norms;
     }
 
     @Override

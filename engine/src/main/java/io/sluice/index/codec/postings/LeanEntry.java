@@ -8,7 +8,7 @@ final class LeanEntry extends TermState {
     long ordinal;
     int docFreq;
     long totalFreq;
-    /** For a term that occurs once, where its document is, with its position after it. */
+    /** For a term that occurs once, these two are its very document and position, which its entry has. */
     long docsStart;
 
     long positionsStart;
@@ -18,10 +18,8 @@ final class LeanEntry extends TermState {
         totalFreq = in.number(0) + 1;
         if (totalFreq == 1) {
             docFreq = 1;
-            docsStart = in.position;
-            in.position += field.docBits();
-            positionsStart = in.position;
-            if (field.hasPositions()) in.number(field.positionGapOrder(1));
+            docsStart = in.bits(field.docBits());
+            positionsStart = field.hasPositions() ? in.number(field.positionGapOrder(1)) : 0;
             return postingsStart;
         }
         docFreq = (int) (totalFreq - (field.hasFreqs() ? in.number(LeanField.repeatsOrder(totalFreq)) : 0));

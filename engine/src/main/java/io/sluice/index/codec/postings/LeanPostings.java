@@ -57,7 +57,7 @@ final class LeanPostings extends ImpactsEnum {
         }
         docsLeft--;
         while (positionsLeft > 0) nextPosition();
-        doc += 1 + (int) (totalFreq == 1 ? docs.bits(field.docBits()) : docs.number(gapOrder));
+        doc += 1 + (int) (totalFreq == 1 ? docs.position : docs.number(gapOrder));
         if (totalFreq > docFreq) freq = 1 + (int) docs.number(0);
         if (readsPositions) {
             positionsLeft = freq;
@@ -78,7 +78,7 @@ final class LeanPostings extends ImpactsEnum {
     public int nextPosition() throws IOException {
         if (!readsPositions) return -1;
         positionsLeft--;
-        position += (int) positions.number(field.positionGapOrder(freq));
+        position += (int) (totalFreq == 1 ? positions.position : positions.number(field.positionGapOrder(freq)));
         return position;
     }
 

@@ -20,11 +20,11 @@ final class MergedTermsEnum extends FilterLeafReader.FilterTermsEnum {
     private final MergedPostings postings;
     private int count;
 
-    MergedTermsEnum(List<MergeInput> inputs) {
+    MergedTermsEnum(List<MergeInput> inputs, MergeBuffers room, boolean hasFreqs, byte[] norms) {
         super(EMPTY);
         this.current = inputs.toArray(MergeInput[]::new);
         this.count = current.length;
-        this.postings = new MergedPostings(current);
+        this.postings = new MergedPostings(current.clone(), room, hasFreqs, norms);
         this.places = IntStream.rangeClosed(1, count).toArray();
         this.heap = new MergeInput[count + 1];
         System.arraycopy(current, 0, heap, 1, count);
@@ -33,6 +33,7 @@ final class MergedTermsEnum extends FilterLeafReader.FilterTermsEnum {
     @Override
     public @Nullable BytesRef next() throws IOException {
         if (count == 0) return null;
+        postings.finish();
         for (int i = 0; i < count; i++) current[i].nextTerm();
         for (int i = count - 1; i >= 0; i--) sink(places[i]);
         count = 0;
@@ -44,6 +45,7 @@ final class MergedTermsEnum extends FilterLeafReader.FilterTermsEnum {
                 if (heap[child].compareTerms(heap[1]) == 0) take(child);
             }
         }
+        postings.start(current, count);
         return term();
     }
 
@@ -69,7 +71,7 @@ final class MergedTermsEnum extends FilterLeafReader.FilterTermsEnum {
     }
 
     @Override
-    public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) throws IOException {
-        return postings.open(count, flags);
+    public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
+        return postings;
     }
 }

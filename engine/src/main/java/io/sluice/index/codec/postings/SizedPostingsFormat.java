@@ -53,18 +53,25 @@ public final class SizedPostingsFormat extends PostingsFormat {
         return new FieldsConsumer() {
             @Override
             public void write(Fields fields, NormsProducer norms) throws IOException {
+                writeWith(fields, new HeapNorms(norms, state.segmentInfo.maxDoc()));
+            }
+
+            private void writeWith(Fields fields, HeapNorms norms) throws IOException {
                 boolean lean = fitsLean(state);
                 if (lean) state.segmentInfo.putAttribute(LEAN_ATTRIBUTE, "");
                 try (FieldsConsumer consumer = lean ? new LeanWriter(state) : large.fieldsConsumer(state)) {
-                    consumer.write(fields, new HeapNorms(norms, state.segmentInfo.maxDoc()));
+                    consumer.write(fields, norms);
                 }
             }
 
             @Override
             public void merge(MergeState merge, NormsProducer norms) throws IOException {
-                write(
-                        Presorted.isAlone(merge.fieldsProducers) ? merge.fieldsProducers[0] : MergedFields.of(merge),
-                        norms);
+                HeapNorms inHeap = new HeapNorms(norms, state.segmentInfo.maxDoc());
+                writeWith(
+                        Presorted.isAlone(merge.fieldsProducers)
+                                ? merge.fieldsProducers[0]
+                                : MergedFields.of(merge, inHeap),
+                        inHeap);
             }
 
             @Override

@@ -65,6 +65,7 @@ final class SplitSource extends LazyBytes {
             List<Cut> cuts = new ArrayList<>(1);
             int cutBytes = 0;
             for (JsonMembers member = new JsonMembers(source, 0); cuts.size() < MOST_CUTS && member.next(); ) {
+                if (source.length - member.valueStart() < LEAST_BYTES_OF_A_TEXT) break;
                 int length = member.valueEnd() - member.valueStart() - 2;
                 if (length < LEAST_BYTES_OF_A_TEXT || source[member.valueStart()] != '"' || member.nameHasEscapes())
                     continue;
