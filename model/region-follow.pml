@@ -1,6 +1,6 @@
 /*
  * One shard that a second region follows through the leader's bucket, until it is promoted by force (P2 to P5 there).
- * It is a design: journal/second-region.md describes it. region-promote.pml has the fence and the way back.
+ * journal/second-region.md describes it. region-promote.pml has the fence and the way back.
  *
  * The leader fails over once, and so does the follower's primary, which is called the importer. Each atomic block has
  * at most one request to a store, so a cut link is one of the interleavings. The leader deletes an old checkpoint at
@@ -24,7 +24,7 @@ byte leaderFiles, opsOf[5], uploads;
 
 /* The follower's bucket. */
 byte imported, importerTerm;
-byte followerFiles, copiedLog[2], copiedSuccessorSlot;
+byte followerFiles, copiedLog[2], copiedSuccessorSlot;      /* the copied records are the checkpoint's tail */
 
 /* What an outside observer knows. */
 byte published, latest, replayed, promotedOps;
@@ -156,7 +156,10 @@ next: skip
   od
 }
 
-/* The reads behind one answer, which were all sent in the 10 s before it. */
+/*
+ * The reads behind one answer, which were all sent in the 10 s before it. An importer makes those of the leader's bucket,
+ * and tells the replica what it found. That needs no look at its own term.
+ */
 proctype Replica() {
   byte due, serving, followed, found;
   serving = imported;

@@ -1,186 +1,196 @@
 /*
- * One shard whose lead passes between two regions and back, by plan or by force (P1 and P4 across regions).
- * It is a design: journal/second-region.md describes it. region-follow.pml has the copying, and takeover.pml the seals.
+ * One shard whose lead passes between two regions and back, by plan or by force (P1, P4 and P6 across regions).
+ * journal/second-region.md describes it. region-follow.pml has the copying, and takeover.pml the seals.
  *
- * A region reaches the other only through its bucket. A primary there is a leader's writer or a follower's importer,
- * and is fenced like any other. An operator may ask either region to promote at any moment, also while the other is
- * halfway through. A set of writes is a bit mask. Each BREAK_ flag removes one rule.
+ * A region reaches the other only through its bucket. Its role is in its catalog, which a primary reads after its claim and
+ * then only now and then. An operator may ask either region to promote at any moment, also while the other is halfway
+ * through. A set of writes is a bit mask. Each BREAK_ flag removes one rule.
  */
-#define WRITES     3
+#define WRITES     2
 #define PROMOTIONS 2
 #define FAILOVERS  1
 
 #define includes(a, b) (((a) & (b)) == (b))
 #define other          (1 - me)
 
-mtype = { LEADS, FOLLOWS, FENCED };
+mtype = { LEADING, FOLLOWING, FENCING, OPENING, FENCED };
 
-/*
- * The owner record is role, epoch, term and base. Its term stands for its ETag. An epoch counts changes of the lead.
- * The base is what a leader began its epoch with, and stays pinned until the other region follows.
- */
-typedef Bucket { mtype role; byte epoch; byte term = 1; byte base; byte sealedTerm; byte published; byte logged }
+/* The base is what a leader began its era with. The last five fields are the shard's, and the others the catalog's. */
+typedef Bucket {
+  mtype role; byte era; byte peerEra; bool forced; bool settled; byte base;
+  byte term; byte termEra; bool importer; bool sealed; byte holds
+}
 Bucket bucket[2];
-
-#define holds(r) (bucket[r].published | bucket[r].logged)
 
 /* What an outside observer knows. */
 byte written, acked, exported, promotions, failovers;
-bool forced;
+bool anyForced;
 
-#define nothing_is_lost includes(holds(0) | holds(1) | exported, acked)
+#define imports(r)      (bucket[r].role == FOLLOWING || bucket[r].role == FENCING)
+#define leads(r)        (bucket[r].role == LEADING || bucket[r].role == OPENING)
+#define nothing_is_lost includes(bucket[0].holds | bucket[1].holds | exported, acked)
 
-/* Two promotions that know nothing of each other still get different epochs. */
-#ifdef BREAK_EPOCHS_CAN_TIE
-#define epoch_after(e) ((e) + 1)
+/* Two promotions that know nothing of each other still get different eras. */
+#ifdef BREAK_ERAS_CAN_TIE
+#define next_era (bucket[me].era + 2 - imports(me))
 #else
-#define epoch_after(e) ((e) + 1 + ((e) + 1 + me) % 2)
+#define next_era ((bucket[me].era > bucket[me].peerEra -> bucket[me].era : bucket[me].peerEra) + 1)
 #endif
 
-inline seal(r, t) {
-  bucket[r].sealedTerm = (bucket[r].sealedTerm > t -> bucket[r].sealedTerm : t)
-}
-
-#define is_sealed (bucket[me].sealedTerm >= term)
-
-/* It knows only the owner record that it began with, however long it pauses. */
+/* A claim deposes the last primary, as takeover.pml shows, so one process stands for them all. */
 proctype Primary(byte me) {
-  byte term, ops;
-  mtype role;
+  mtype known = bucket[me].role;
+  byte found;
+  bool hasFound;
   do
-  :: atomic { term != bucket[me].term -> term = bucket[me].term; role = bucket[me].role; ops = holds(me) }
   :: atomic {
-       role == LEADS && !is_sealed && written < WRITES;
-       assert(forced || includes(ops, acked));     /* one leader, which has every acknowledged write */
-       ops = ops | (1 << written); written++; bucket[me].logged = ops; acked = acked | ops
+       bucket[me].sealed || bucket[me].termEra != bucket[me].era || failovers < FAILOVERS;
+       failovers = failovers + (!bucket[me].sealed && bucket[me].termEra == bucket[me].era);
+       bucket[me].term++; bucket[me].termEra = bucket[me].era; bucket[me].importer = imports(me); bucket[me].sealed = false;
+#ifndef BREAK_SUCCESSOR_TRUSTS_ITS_CATALOG
+       known = 0;
+#endif
+       found = 0; hasFound = false
      }
-  :: atomic { role == LEADS && !is_sealed && bucket[me].published != ops -> bucket[me].published = ops }
+  :: atomic { known != bucket[me].role -> known = bucket[me].role }
   :: atomic {
-       role == FOLLOWS && bucket[other].role == LEADS && bucket[other].epoch == bucket[me].epoch && ops != holds(other);
-       ops = holds(other)
+       known == LEADING && !bucket[me].importer && !bucket[me].sealed && written < WRITES;
+       assert(anyForced || includes(bucket[me].holds, acked));     /* one leader, which has every acknowledged write */
+       bucket[me].holds = bucket[me].holds | (1 << written); acked = acked | (1 << written); written++
      }
   :: atomic {
-       role == FOLLOWS && !is_sealed && holds(me) != ops;
-       bucket[me].published = ops; bucket[me].logged = ops; assert(nothing_is_lost)
+       bucket[me].importer && bucket[other].termEra < bucket[me].termEra && bucket[other].holds != bucket[me].holds;
+       found = bucket[other].holds; hasFound = true
      }
+  :: atomic { hasFound && !bucket[me].sealed -> bucket[me].holds = found; found = 0; hasFound = false; assert(nothing_is_lost) }
   od
 }
 
-#ifdef BREAK_FAILOVER_IGNORES_FENCE
-#define may_fail_over (bucket[me].role != FOLLOWS)
-#else
-#define may_fail_over (bucket[me].role == LEADS)
-#endif
-
-proctype Failover(byte me) {
-  byte term;
-  atomic { may_fail_over && failovers < FAILOVERS -> failovers++; term = bucket[me].term }
-  atomic { seal(me, term) }
-  atomic { bucket[me].term == term -> bucket[me].term++; bucket[me].role = LEADS }
-}
-
-/* A takeover in the other bucket, whose new owner is nobody. It starts again if a failover there wins the term. */
-inline fence(condition) {
-  do
-  :: atomic { condition -> theirTerm = bucket[other].term; theirEpoch = bucket[other].epoch }
+/* After the catalog there says so, the term that is in the owner record is deposed, unless it has ended meanwhile. */
+inline end_writes() {
 #ifndef BREAK_FENCE_WITHOUT_SEALS
-     atomic { seal(other, theirTerm) }
-#endif
-     if
-#ifdef BREAK_FENCE_WITHOUT_CONDITION
-     :: atomic { true ->
+  theirTerm = bucket[other].term;
+  atomic { bucket[other].sealed = bucket[other].sealed || bucket[other].term == theirTerm; theirTerm = 0 }
 #else
-     :: atomic { bucket[other].term != theirTerm }
-     :: atomic { bucket[other].term == theirTerm ->
+  skip
 #endif
-          bucket[other].term++; bucket[other].role = FENCED; theirTerm = 0; break
-        }
-     fi
-  od
 }
 
-inline lead(after) {
-  bucket[me].term++; bucket[me].role = LEADS; bucket[me].epoch = epoch_after(after);
-  bucket[me].published = ops; bucket[me].logged = ops; bucket[me].base = ops;
-  assert(nothing_is_lost);
-  assert(bucket[me].epoch != bucket[other].epoch);
-  term = 0; ops = 0; theirEpoch = 0
+inline fence(successor) {
+  bucket[other].role = FENCED; bucket[other].peerEra = successor
 }
 
-#ifdef BREAK_PROMOTION_OF_ANY_REGION
-#define may_promote (bucket[me].role != LEADS)
-#define is_my_leader (bucket[other].role != FENCED)
-#else
-#define may_promote (bucket[me].role == FOLLOWS)
-#define is_my_leader (bucket[other].role == LEADS && bucket[other].epoch == bucket[me].epoch)
-#endif
+inline open(byForce) {
+  bucket[me].era = next_era; bucket[me].role = OPENING; bucket[me].forced = byForce; bucket[me].settled = !byForce;
+  assert(!leads(other) || bucket[me].era != bucket[other].era)
+}
 
-proctype Promotion(byte me) {
-  byte term, ops, theirTerm, theirEpoch;
+#define is_as_found(expected) (bucket[me].role == expected && bucket[me].era == myEra)
+
+#define is_my_leader (bucket[other].role == FENCED || (bucket[other].role == LEADING && bucket[other].era < myEra))
+
+proctype Planned(byte me) {
+  byte myEra, theirTerm, last;
   do
-  :: atomic { may_promote && promotions < PROMOTIONS -> promotions++; term = bucket[me].term }
+  :: atomic { bucket[me].role == FOLLOWING && promotions < PROMOTIONS -> promotions++; bucket[me].role = FENCING; myEra = bucket[me].era }
 #ifdef BREAK_CATCH_UP_BEFORE_FENCE
-     ops = holds(other);
-     fence(is_my_leader);
-#else
-     fence(is_my_leader);
-     /* A forced promotion there may have ended the fence, and then this one fails. */
-     atomic { bucket[other].role == FENCED -> ops = holds(other) }
+     last = bucket[other].holds;
 #endif
-     atomic { seal(me, term) }
-     atomic { bucket[me].term == term -> lead(theirEpoch) }
-  :: atomic { bucket[me].role != LEADS && promotions < PROMOTIONS -> promotions++; forced = true; term = bucket[me].term }
-#ifdef BREAK_IMPORTER_OUTLIVES_PROMOTION
-     ops = holds(me);
-#else
-     atomic { seal(me, term); ops = holds(me) }
+     atomic { is_my_leader -> fence(myEra + 1) }
+     end_writes();
+#ifndef BREAK_CATCH_UP_BEFORE_FENCE
+     last = bucket[other].holds;
 #endif
-     atomic { bucket[me].term == term -> lead(bucket[me].epoch) }
+     bucket[me].termEra == myEra && includes(bucket[me].holds, last);
+     atomic {
+       if
+       :: is_as_found(FENCING) -> open(false)
+       :: else
+       fi;
+       myEra = 0; last = 0
+     }
   od
 }
 
-/* Once the link is back, the leader of the later epoch fences the other. */
-proctype LateFence(byte me) {
-  byte theirTerm, theirEpoch;
-  fence(bucket[me].role == LEADS && bucket[other].role == LEADS && bucket[other].epoch < bucket[me].epoch)
+#ifdef BREAK_WRITES_BEFORE_THE_NEW_PRIMARY
+#define has_opened true
+#else
+#define has_opened (bucket[me].termEra == bucket[me].era)
+#endif
+
+/* The steps that change only the region's own catalog. */
+proctype Operator(byte me) {
+  do
+  :: atomic { !leads(me) && promotions < PROMOTIONS -> promotions++; anyForced = true; open(true) }
+  :: atomic { bucket[me].role == OPENING && has_opened -> bucket[me].role = LEADING; bucket[me].base = bucket[me].holds }
+  :: atomic {
+       imports(me) && bucket[other].role == LEADING && bucket[other].era >= bucket[me].era;
+       bucket[me].role = FOLLOWING; bucket[me].era = bucket[other].era + 1
+     }
+  od
 }
 
-#define is_succeeded (bucket[other].role == LEADS && bucket[other].epoch > bucket[me].epoch)
-#define left_behind  (holds(me) & ~bucket[other].base)
+#ifdef BREAK_SETTLES_BESIDE_AN_EARLIER_FOLLOWER
+#define is_harmless imports(other)
+#else
+#define is_harmless (imports(other) && bucket[other].era > myEra)
+#endif
+
+/* Once the link is back, a leader that was forced fences the other if that is of an earlier era. */
+proctype Settling(byte me) {
+  byte myEra, theirTerm;
+  do
+  :: atomic { bucket[me].role == LEADING && !bucket[me].settled -> myEra = bucket[me].era }
+     if
+     :: atomic { !imports(other) && bucket[other].era < myEra -> fence(myEra) }
+        end_writes()
+     :: is_harmless
+     :: !is_as_found(LEADING)
+     fi;
+     atomic { bucket[me].settled = bucket[me].settled || is_as_found(LEADING); myEra = 0 }
+  od
+}
+
+#define is_succeeded \
+  (bucket[me].role == FENCED && bucket[other].role == LEADING && bucket[other].settled && bucket[other].era > bucket[me].era)
+#define left_behind (bucket[me].holds & ~bucket[other].base)
 
 #ifdef BREAK_FOLLOWS_BEFORE_EXPORT
 #define is_saved true
 #else
-#define is_saved includes(exported, left_behind)
+#define is_saved (!bucket[other].forced || includes(exported, left_behind))
 #endif
 
-/* A fenced index keeps its last checkpoint and its sealed log, with no expiry, until it follows. */
+/* A fenced index is an ordinary one that takes no writes, so it keeps all that it has until it follows. */
 proctype OldLeader(byte me) {
-  byte term, epoch;
+  byte theirEra;
   do
   :: atomic {
-       bucket[me].role == FENCED && is_succeeded && !includes(exported, left_behind);
-       assert(left_behind == (holds(me) & ~holds(other)));     /* exactly what the new leader lacks */
+       is_succeeded && !includes(exported, left_behind);
+       assert(left_behind == (bucket[me].holds & ~bucket[other].holds));     /* exactly what the new leader lacks */
        exported = exported | left_behind
      }
-#ifdef BREAK_FENCED_LOG_EXPIRES
-  :: atomic { bucket[me].role == FENCED && bucket[me].logged != 0 -> bucket[me].logged = 0; assert(nothing_is_lost) }
-#endif
-  :: atomic { bucket[me].role == FENCED && is_succeeded && is_saved -> term = bucket[me].term; epoch = bucket[other].epoch }
+  :: atomic { is_succeeded && is_saved -> theirEra = bucket[other].era }
      atomic {
        if
-       :: bucket[me].term == term -> bucket[me].term++; bucket[me].role = FOLLOWS; bucket[me].epoch = epoch
+       :: bucket[me].role == FENCED && bucket[me].era < theirEra -> bucket[me].role = FOLLOWING; bucket[me].era = theirEra + 1
        :: else
        fi;
-       term = 0; epoch = 0
+       theirEra = 0
      }
   od
+}
+
+/* Two regions may lead only while the later one still means to fence the other. */
+proctype TwoLeaders(byte me) {
+  atomic { leads(me) && leads(other) && bucket[me].era > bucket[other].era && bucket[me].settled -> assert(false) }
 }
 
 init {
   byte r;
   atomic {
-    bucket[0].role = LEADS; bucket[1].role = FOLLOWS;
-    for (r : 0 .. 1) { run Primary(r); run Failover(r); run Promotion(r); run LateFence(r); run OldLeader(r) }
+    bucket[0].role = LEADING; bucket[0].settled = true;
+    bucket[1].role = FOLLOWING; bucket[1].era = 1; bucket[1].termEra = 1; bucket[1].importer = true;
+    for (r : 0 .. 1) { run Primary(r); run Planned(r); run Operator(r); run Settling(r); run OldLeader(r); run TwoLeaders(r) }
   }
 }

@@ -45,6 +45,7 @@ final class ArchitectureTest {
             entry("probe", "blob cluster format runtime transport"),
             entry("snapshot", "blob catalog cluster format history runtime shard transport"),
             entry("replication", "blob cluster format history runtime shard snapshot transport"),
+            entry("region", "blob catalog cluster format replication runtime shard transport"),
             entry("failure", "script"),
             entry(
                     "indices",
@@ -60,7 +61,7 @@ final class ArchitectureTest {
             entry("search", "catalog cluster index mapping query runtime script shard transport vector write"),
             entry(
                     "rest",
-                    "catalog cluster failure history index indices job mapping metrics query runtime script search security shard snapshot transport write"),
+                    "catalog cluster failure history index indices job mapping metrics query region runtime script search security shard snapshot transport write"),
             entry("warmup", "catalog cluster index indices mapping rest runtime search security shard transport write"),
             entry("teststore", "blob security"),
             entry("launch", "security"),
@@ -133,7 +134,7 @@ final class ArchitectureTest {
     void replicationTakesTimeAndThreadsFromItsFibers() {
         noClasses()
                 .that()
-                .resideInAnyPackage("..replication..", "io.sluice.blob", "io.sluice.membership")
+                .resideInAnyPackage("..replication..", "io.sluice.blob", "io.sluice.membership", "io.sluice.region")
                 .should()
                 .callMethod(System.class, "nanoTime")
                 .orShould()

@@ -2,6 +2,7 @@ package io.sluice.launch;
 
 import static io.sluice.option.Arguments.require;
 
+import io.sluice.blob.s3.S3LeaderOptions;
 import io.sluice.security.SecurityOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -68,8 +69,17 @@ public final class ClusterOptions {
     @Option(names = "--store-arg", description = "One more argument for the store.")
     List<String> storeArguments = new ArrayList<>();
 
+    @Option(names = "--name-prefix", description = "The nodes are named by this and a number.")
+    String namePrefix = "node-";
+
+    @Mixin
+    S3LeaderOptions leader = new S3LeaderOptions();
+
     @Mixin
     SecurityOption securityOption = new SecurityOption();
+
+    /** 0 for the first that is free after the nodes'. */
+    int storePort;
 
     /** Reads options as {@code sluice up} does. A later value replaces an earlier one. */
     public static ClusterOptions parse(List<String> arguments) {

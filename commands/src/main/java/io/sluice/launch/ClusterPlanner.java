@@ -39,11 +39,12 @@ final class ClusterPlanner {
         List<String> arguments =
                 new ArrayList<>(List.of("--rps", "" + options.storeRps, "--latency", options.storeLatency));
         arguments.addAll(options.storeArguments);
-        return member("store", Role.STORE, ports.getAsInt(), arguments, Map.of());
+        return member(
+                "store", Role.STORE, options.storePort > 0 ? options.storePort : ports.getAsInt(), arguments, Map.of());
     }
 
     private ClusterProcess node(int index, int port, String storeUrl, int cores) {
-        String name = "node-" + (index + 1);
+        String name = options.namePrefix + (index + 1);
         List<String> arguments = new ArrayList<>(List.of("--name", name, "--transport-port", "" + ports.getAsInt()));
         arguments.addAll(List.of("--store-url", storeUrl, "--store-rps", "" + options.storeRps));
         arguments.addAll(List.of("--stop-notice", options.stopNotice));
@@ -53,6 +54,7 @@ final class ClusterPlanner {
                     "--store-credentials",
                     options.storeCredentials.toAbsolutePath().toString()));
         if (options.zones > 0) arguments.addAll(List.of("--zone", "zone-" + (index % options.zones + 1)));
+        arguments.addAll(options.leader.toArguments());
         arguments.addAll(options.nodeArguments);
         String flags = "-XX:ActiveProcessorCount=" + options.processorsPerNode(cores) + " " + options.javaOptions;
         return member(

@@ -2,6 +2,7 @@ package io.sluice.launch;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -13,7 +14,10 @@ public final class DownCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        new LocalCluster(directory).down();
+        LocalCluster cluster = new LocalCluster(directory);
+        List<LocalCluster> regions = new LocalRegions(directory).clusters();
+        if (cluster.exists() || regions.isEmpty()) cluster.down();
+        for (LocalCluster region : regions) region.down();
         return 0;
     }
 }

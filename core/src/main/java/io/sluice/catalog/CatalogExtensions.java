@@ -22,8 +22,10 @@ public record CatalogExtensions(
         @Tag(value = 1, critical = true) List<Pin> pins,
         @Tag(value = 2, critical = true) List<Attachment> attachments,
         @Tag(value = 9, critical = true) @Nullable Keyring access,
+        @Tag(value = 5, critical = true) Following following,
         UnknownFields unknown) {
-    public static final CatalogExtensions NONE = new CatalogExtensions(List.of(), List.of(), null, UnknownFields.NONE);
+    public static final CatalogExtensions NONE =
+            new CatalogExtensions(List.of(), List.of(), null, Following.NONE, UnknownFields.NONE);
 
     private static final int MAX_ATTACHMENTS = 1_000;
 
@@ -46,7 +48,11 @@ public record CatalogExtensions(
     }
 
     private CatalogExtensions withPins(Stream<Pin> next) {
-        return new CatalogExtensions(next.toList(), attachments, access, unknown);
+        return new CatalogExtensions(next.toList(), attachments, access, following, unknown);
+    }
+
+    public CatalogExtensions with(Following next) {
+        return new CatalogExtensions(pins, attachments, access, next, unknown);
     }
 
     public Keyring keyring() {
@@ -54,7 +60,7 @@ public record CatalogExtensions(
     }
 
     public CatalogExtensions with(Keyring next) {
-        return new CatalogExtensions(pins, attachments, next.equals(Keyring.EMPTY) ? null : next, unknown);
+        return new CatalogExtensions(pins, attachments, next.equals(Keyring.EMPTY) ? null : next, following, unknown);
     }
 
     public @Nullable Attachment attachment(String kind, String name) {
@@ -84,6 +90,6 @@ public record CatalogExtensions(
     }
 
     CatalogExtensions withAttachments(List<Attachment> next) {
-        return new CatalogExtensions(pins, next, access, unknown);
+        return new CatalogExtensions(pins, next, access, following, unknown);
     }
 }

@@ -93,6 +93,11 @@ public interface CatalogService {
         return true;
     }
 
+    /** Completes once this node's catalog has what it follows of the leader's, as of that version or a later one. */
+    default CompletableFuture<?> coverLeader(long leaderVersion) {
+        return CompletableFuture.completedFuture(true);
+    }
+
     /** Completes once the deleted shards can never take another write. */
     CompletableFuture<Void> retire(List<ShardId> deleted);
 

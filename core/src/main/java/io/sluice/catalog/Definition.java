@@ -122,6 +122,10 @@ public final class Definition {
         return damage != null ? 0 : content().heapBytes();
     }
 
+    boolean saysTheSameAs(Definition other) {
+        return Objects.equals(content, other.content);
+    }
+
     boolean isUploaded() {
         return id.tag() != 0;
     }

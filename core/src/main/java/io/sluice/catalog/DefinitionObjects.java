@@ -70,6 +70,7 @@ final class DefinitionObjects {
 
     /** The catalog with its new definitions and attachments in the bucket, and tagged. */
     Catalog upload(Catalog changed, Catalog old) {
+        uploadLeaders(changed, old);
         return replace(withAttachmentsUploaded(changed), definition -> !definition.isUploaded(), index -> {
             IndexMetadata before = old.byUuid(index.uuid());
             Definition.Id previous = before == null || !before.definition().isUploaded()
@@ -84,6 +85,26 @@ final class DefinitionObjects {
                     key(index.uuid(), tagged.id()), BlobStore.Body.of(fibers.call(() -> change.encodeAfter(tagged))));
             uploaded.put(draft, tagged);
             return tagged;
+        });
+    }
+
+    /** A followed index has its leader's definitions under their own ids, since the leader's log records name those. */
+    private void uploadLeaders(Catalog changed, Catalog old) {
+        List<IndexMetadata> redefined = changed.indices().values().stream()
+                .filter(index -> index.region() != null && index.definition().isUploaded())
+                .filter(index -> {
+                    IndexMetadata before = old.byUuid(index.uuid());
+                    return before == null
+                            || !before.definition()
+                                    .id()
+                                    .equals(index.definition().id());
+                })
+                .toList();
+        fibers.map(redefined, AT_ONCE, index -> {
+            requests.putWhole(
+                    key(index.uuid(), index.definition().id()),
+                    BlobStore.Body.of(fibers.call(index.definition()::encode)));
+            return index;
         });
     }
 

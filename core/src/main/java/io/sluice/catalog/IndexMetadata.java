@@ -6,11 +6,14 @@ import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.IndexOrigin.Unfinished;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
+import io.sluice.id.Token;
 import io.sluice.json.TimeValues;
 import io.sluice.schema.PlusOne;
+import io.sluice.schema.Tag;
 import io.sluice.schema.UnknownFields;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,7 @@ public record IndexMetadata(
         @PlusOne long refreshMillis,
         Definition definition,
         ObjectNode aliases,
+        @Tag(value = 1, critical = true) @Nullable Region region,
         UnknownFields unknown) {
     public static final int MAX_SHARDS = 4096;
     public static final String GC_DELETES = "gc_deletes";
@@ -59,6 +63,7 @@ public record IndexMetadata(
                 refreshMillis,
                 Definition.first(mappingVersion, settings, mappings),
                 aliases,
+                null,
                 UnknownFields.NONE);
     }
 
@@ -96,6 +101,8 @@ public record IndexMetadata(
     public @Nullable SluiceException writeRefusal() {
         SluiceException closed = closedRefusal();
         if (closed != null) return closed;
+        SluiceException elsewhere = region == null ? null : region.refusal(name);
+        if (elsewhere != null) return elsewhere;
         for (String block : List.of("write", "read_only", "read_only_allow_delete")) {
             if (settings().path("blocks").path(block).asBoolean()) {
                 return new SluiceException(
@@ -157,17 +164,36 @@ public record IndexMetadata(
     /** With the settings that are not in the definition changed. */
     public IndexMetadata with(int nextShards, int nextReplicas, long nextRefreshMillis) {
         return new IndexMetadata(
-                name, uuid, createdMillis, nextShards, nextReplicas, nextRefreshMillis, definition, aliases, unknown);
+                name,
+                uuid,
+                createdMillis,
+                nextShards,
+                nextReplicas,
+                nextRefreshMillis,
+                definition,
+                aliases,
+                region,
+                unknown);
     }
 
     public IndexMetadata withAliases(ObjectNode next) {
-        return new IndexMetadata(name, uuid, createdMillis, shards, replicas, refreshMillis, definition, next, unknown);
+        return new IndexMetadata(
+                name, uuid, createdMillis, shards, replicas, refreshMillis, definition, next, region, unknown);
     }
 
     /** A new index with the same definition, at the same version, which its checkpoints name. */
     public IndexMetadata copy(String nextName, String nextUuid, long nowMillis) {
         return new IndexMetadata(
-                nextName, nextUuid, nowMillis, shards, replicas, refreshMillis, definition.tagged(0), aliases, unknown);
+                nextName,
+                nextUuid,
+                nowMillis,
+                shards,
+                replicas,
+                refreshMillis,
+                definition.tagged(0),
+                aliases,
+                null,
+                unknown);
     }
 
     /** It keeps its version, so its definition must not be in the bucket yet. */
@@ -181,7 +207,28 @@ public record IndexMetadata(
     }
 
     public IndexMetadata with(Definition next) {
-        return new IndexMetadata(name, uuid, createdMillis, shards, replicas, refreshMillis, next, aliases, unknown);
+        return new IndexMetadata(
+                name, uuid, createdMillis, shards, replicas, refreshMillis, next, aliases, region, unknown);
+    }
+
+    public IndexMetadata with(Region next) {
+        return new IndexMetadata(
+                name, uuid, createdMillis, shards, replicas, refreshMillis, definition, aliases, next, unknown);
+    }
+
+    public Region requireRegion() {
+        return Objects.requireNonNull(region, "the index is in no pair of regions");
+    }
+
+    /** Whether its shards have importers in place of primaries. */
+    public boolean isImported() {
+        return region != null && region.imports();
+    }
+
+    /** The write that a copy of the shard must have. A token from the other region names the index there. */
+    public long seqNoIn(Token token, int number) {
+        long own = token.seqNo(shard(number));
+        return region == null ? own : Math.max(own, token.seqNo(region.peer().shard(number)));
     }
 
     /** Whether its values are safe to act on. They come from the bucket or from another node. */

@@ -3,6 +3,7 @@ package io.sluice.catalog;
 import io.sluice.error.SluiceException;
 import io.sluice.schema.JsonText;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An index that is being built from another. While the catalog lists it, the source's primaries keep their delete markers, and the target
@@ -80,9 +81,22 @@ public record Rebuild(
                         + "] is being built from another, and takes no writes before the switch. Write to its source");
     }
 
+    /** The uuid of the index from which this one is being built, here or in the region that both follow. Null if there is none. */
+    public static @Nullable String sourceFilling(IndexMetadata index, Catalog catalog) {
+        Rebuild rebuild = catalog.rebuildInto(index.uuid());
+        if (rebuild != null) return rebuild.source;
+        if (!isFilledElsewhere(index) || index.definition().damage() != null) return null;
+        IndexMetadata source = Region.pairedWith(index.origin().sourceUuid(), catalog);
+        return source == null ? null : source.uuid();
+    }
+
+    private static boolean isFilledElsewhere(IndexMetadata index) {
+        return index.region() != null && index.region().filling();
+    }
+
     /** Throws a 400 for a target before its switch, since a copy of it would pass for whole. */
     public static void requireFilled(IndexMetadata index, Catalog catalog) {
-        if (catalog.rebuildInto(index.uuid()) != null)
+        if (catalog.rebuildInto(index.uuid()) != null || isFilledElsewhere(index))
             throw SluiceException.illegalArgument("index [" + index.name() + "] is still being filled by a rebuild");
     }
 

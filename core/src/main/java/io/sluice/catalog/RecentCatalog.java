@@ -2,6 +2,7 @@ package io.sluice.catalog;
 
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.id.Token;
 import io.sluice.runtime.SafetyTimes;
 import io.sluice.shard.Freshness;
 import java.time.Duration;
@@ -92,6 +93,14 @@ public final class RecentCatalog {
     /** The catalog that this node has, however old. */
     public Catalog cached() {
         return catalogs.current();
+    }
+
+    /** Completes once no name can lead to an older place than it did for the token's maker, or with a 503. */
+    public CompletableFuture<Catalog> covering(Token token) {
+        Catalog known = cached();
+        if (Region.isLeaders(token, known))
+            return catalogs.coverLeader(token.catalogVersion()).thenApply(_ -> cached());
+        return known.version() >= token.catalogVersion() ? CompletableFuture.completedFuture(known) : latest();
     }
 
     /** The catalog as it is now, or a 503. */

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
@@ -103,6 +104,7 @@ public final class SharedCatalog implements CatalogService {
 
     private volatile @Nullable Footing footing;
     private volatile BooleanSupplier mayHaveTwin = () -> false;
+    private volatile LongFunction<CompletableFuture<?>> leaderCover = CatalogService.super::coverLeader;
     private @Nullable Telling lastTold;
 
     /** {@code retirement} runs on a fiber, and returns once the shards can take no more writes. */
@@ -168,6 +170,15 @@ public final class SharedCatalog implements CatalogService {
     public boolean knowsMembers() {
         Footing known = footing;
         return known == null || known.knowsMembers();
+    }
+
+    @Override
+    public CompletableFuture<?> coverLeader(long leaderVersion) {
+        return leaderCover.apply(leaderVersion);
+    }
+
+    public void coverLeaderWith(LongFunction<CompletableFuture<?>> next) {
+        leaderCover = next;
     }
 
     /** Without one, a node that has joined is taken to stay a member. */

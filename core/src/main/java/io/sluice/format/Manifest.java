@@ -8,9 +8,12 @@ import io.sluice.id.ShardId;
 import io.sluice.schema.EncodedBy;
 import io.sluice.schema.PlusOne;
 import io.sluice.schema.Records;
+import io.sluice.schema.Tag;
 import io.sluice.shard.CommitPoint;
+import io.sluice.shard.Imported;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** A checkpoint's content: a {@link CommitPoint} with the place of every file. It counts only once a head names it. */
 public record Manifest(
@@ -20,7 +23,8 @@ public record Manifest(
         byte[] readerState,
         byte[] writerState,
         @PlusOne long maxSeqNo,
-        long mappingVersion) {
+        long mappingVersion,
+        @Tag(value = 1, critical = true) @Nullable Imported imported) {
     /** Where a plain manifest has the length of its index's uuid. */
     private static final int PACKED = 0;
     /** A large shard's is sent every second, and is mostly keys and names that differ in their last letters. */
@@ -28,12 +32,28 @@ public record Manifest(
 
     private static final int LEVEL = 1;
 
-    public CommitPoint commitPoint() {
-        return new CommitPoint(
-                files.stream().map(StoredFile::file).toList(), readerState, writerState, maxSeqNo, mappingVersion);
+    public Manifest(
+            ShardId shard,
+            CheckpointId id,
+            List<StoredFile> files,
+            byte[] readerState,
+            byte[] writerState,
+            long maxSeqNo,
+            long mappingVersion) {
+        this(shard, id, files, readerState, writerState, maxSeqNo, mappingVersion, null);
     }
 
-    /** The same content, for that shard and with its files in other places. */
+    public CommitPoint commitPoint() {
+        return new CommitPoint(
+                files.stream().map(StoredFile::file).toList(),
+                readerState,
+                writerState,
+                maxSeqNo,
+                mappingVersion,
+                imported);
+    }
+
+    /** The same content, for that shard and with its files in other places. It follows no leader, so no tail is replayed. */
     public Manifest movedTo(ShardId nextShard, UnaryOperator<StoredFile> place) {
         return new Manifest(
                 nextShard, id, files.stream().map(place).toList(), readerState, writerState, maxSeqNo, mappingVersion);

@@ -81,6 +81,7 @@ final class PrimaryRole implements Takeover.Order {
     /** Returns when the layout names another node and the shard has been let go. */
     void run() {
         while (order() != null) {
+            if (isOfPastEra()) resumedTerm = wonTerm;
             if (orderIsVoid()) {
                 enter(NodeStatus.PrimaryState.ORDER_VOID);
                 awaitOrder();
@@ -116,9 +117,20 @@ final class PrimaryRole implements Takeover.Order {
 
     void onLayout() {
         // A deletion must not wait for a controller to drop the shard, or it would seal this node's writer.
-        if (primaryTerm != null && (order() == null || node.host().isDeleted(shard))) primaryTerm.release();
+        if (primaryTerm != null && (order() == null || node.host().isDeleted(shard) || isOfPastEra()))
+            primaryTerm.release();
         if (primaryTerm == null && order() == null) turns.end(shard);
         layouts.announce();
+    }
+
+    /** Its index has begun to follow or to lead since it won its term, which it then replaces without an order. */
+    boolean isOfPastEra() {
+        return wonTerm > 0 && wonTerm < firstTerm();
+    }
+
+    @Override
+    public long firstTerm() {
+        return node.host().firstTerm(shard);
     }
 
     NodeStatus.PrimaryStatus status() {

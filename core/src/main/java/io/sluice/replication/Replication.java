@@ -4,6 +4,7 @@ import io.sluice.blob.Priority;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Head;
+import io.sluice.format.Manifest;
 import io.sluice.id.ShardId;
 import io.sluice.replication.follow.Copy;
 import io.sluice.replication.follow.Follower;
@@ -11,6 +12,7 @@ import io.sluice.replication.message.Acknowledged;
 import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.publish.PlannedStops;
+import io.sluice.replication.publish.PrimaryTerm;
 import io.sluice.replication.publish.Writer;
 import io.sluice.replication.publish.WriterFigures;
 import io.sluice.replication.takeover.Seals;
@@ -106,6 +108,13 @@ public final class Replication {
         return follower.copy(shard);
     }
 
+    /** The last checkpoint that a running primary on this node has published for the shard, or null. */
+    public @Nullable Manifest published(ShardId shard) {
+        Writer running = runningWriter();
+        PrimaryTerm primaryTerm = running == null ? null : running.primaryTerm(shard);
+        return primaryTerm == null ? null : primaryTerm.published();
+    }
+
     public List<NodeStatus.CopyStatus> copies() {
         return follower.status();
     }
@@ -152,10 +161,10 @@ public final class Replication {
         turns.hasten(shard);
     }
 
-    /** The catalog has changed, and may have lost an index. */
+    /** The catalog has changed, and an index may be gone or have begun an era. */
     public void onCatalog() {
         roles.forEach((shard, role) -> {
-            if (node.host().isDeleted(shard)) role.onLayout();
+            if (node.host().isDeleted(shard) || role.isOfPastEra()) role.onLayout();
         });
     }
 

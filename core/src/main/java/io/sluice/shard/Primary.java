@@ -2,6 +2,7 @@ package io.sluice.shard;
 
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The writing side of one shard for one term. It refuses requests until {@link #startWrites} or {@link #start}. */
 public interface Primary {
@@ -37,6 +38,11 @@ public interface Primary {
 
     /** Called before a head that names the last capture is sent, so before any copy can have it. It does not block. */
     default void onPublishing() {}
+
+    /** Null unless it imports its checkpoints from another region, and has lately read that one's bucket. For fibers only. */
+    default @Nullable LeaderProof leaderProof() {
+        return null;
+    }
 
     /** Waits for requests being applied, and refuses all later ones, reads too. */
     void stop();

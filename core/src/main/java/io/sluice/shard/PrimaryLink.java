@@ -42,6 +42,9 @@ public interface PrimaryLink {
      */
     CompletableFuture<Void> awaitVisible(long seqNo, boolean publishNow);
 
+    /** Has what has changed published without waiting for the next refresh. */
+    default void publishSoon() {}
+
     /** Completes when a merged segment may enter a commit point. A large one is on the replicas by then. */
     CompletableFuture<Void> admitMerge(List<IndexFile> segment);
 

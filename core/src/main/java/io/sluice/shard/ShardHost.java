@@ -33,6 +33,21 @@ public interface ShardHost extends HistoryContext {
         return garbage;
     }
 
+    /** The first term of the index's {@linkplain io.sluice.id.Eras era}. A primary of an earlier one gives way. It does not block. */
+    default long firstTerm(ShardId shard) {
+        return 1;
+    }
+
+    /** Whether another region has gone on from such a checkpoint, however fresh it is in this one. It does not block. */
+    default boolean isSuperseded(ShardId shard, long term, long maxSeqNo) {
+        return false;
+    }
+
+    /** Whether another region follows the shard. It does not block. */
+    default boolean isFollowed(ShardId shard) {
+        return false;
+    }
+
     /** Whether the shard's index is older than this process. It does not block. */
     default boolean existedAtStart(ShardId shard) {
         return false;

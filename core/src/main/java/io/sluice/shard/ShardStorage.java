@@ -55,6 +55,14 @@ public interface ShardStorage {
     /** Swaps the reader atomically. Every file is here, and the id is after the one served so far. */
     void serve(CheckpointId id, CommitPoint commitPoint) throws IOException;
 
+    /** Serves nothing until the next checkpoint, which may lack deletes and amendments of the last, and so shares no reader with it. */
+    default void forgetServed() {}
+
+    /** Keeps the files of those names, whole or not, whatever {@link #keepOnly} says. Running the result lets go of them, and may block. */
+    default Runnable hold(List<String> fileNames) throws IOException {
+        return () -> {};
+    }
+
     /** Deletes files and partial downloads that are not named here, once no reader and no primary uses them. */
     void keepOnly(Set<String> fileNames) throws IOException;
 

@@ -119,9 +119,7 @@ public final class LuceneStorage implements ShardStorage {
                 throw new IllegalArgumentException("term " + term + " is not after term " + lastWriterTerm);
             }
             IOUtils.close(writer);
-            CommitPoint start = base != null
-                    ? base
-                    : new CommitPoint(List.of(), new ReaderState(List.of()).encode(), new byte[0], -1, 0);
+            CommitPoint start = base != null ? base : blank();
             try (Views.View served = views.acquire();
                     CheckpointReader reader = openReader(start, served)) {
                 ShardWriter opened = new ShardWriter(
@@ -146,6 +144,11 @@ public final class LuceneStorage implements ShardStorage {
                 return opened;
             }
         }
+    }
+
+    /** That of a shard with no documents, and no writer state. */
+    public static CommitPoint blank() {
+        return new CommitPoint(List.of(), new ReaderState(List.of()).encode(), new byte[0], -1, 0);
     }
 
     private CheckpointReader openReader(CommitPoint commitPoint, Views.@Nullable View previous) throws IOException {
@@ -242,11 +245,21 @@ public final class LuceneStorage implements ShardStorage {
         }
     }
 
-    private void withdraw(IOException damage) {
+    @Override
+    public void forgetServed() {
         synchronized (swapLock) {
             views.serveNone();
             release(cores.forgetAll());
         }
+    }
+
+    @Override
+    public Runnable hold(List<String> fileNames) throws IOException {
+        return folder.pinAll(fileNames);
+    }
+
+    private void withdraw(IOException damage) {
+        forgetServed();
         ShardWriter open = writer;
         if (open != null) open.fail(damage);
         onDamage.accept(damage);

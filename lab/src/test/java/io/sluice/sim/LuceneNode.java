@@ -14,6 +14,7 @@ import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.node.LuceneHosts;
+import io.sluice.region.Regions;
 import io.sluice.replication.Replication;
 import io.sluice.replication.cleanup.Janitor;
 import io.sluice.replication.message.NodeContext;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A machine whose processes run the real catalog, router, primaries, Lucene and replication. Each has an empty disk. */
 final class LuceneNode implements Machine {
@@ -47,13 +49,26 @@ final class LuceneNode implements Machine {
             SimNetwork network,
             Path directory,
             long packBytes,
-            long logBytes) {}
+            long logBytes,
+            @Nullable SimBucket otherRegion) {
+        Site(
+                World world,
+                SimThreads threads,
+                SimBucket bucket,
+                SimNetwork network,
+                Path directory,
+                long packBytes,
+                long logBytes) {
+            this(world, threads, bucket, network, directory, packBytes, logBytes, null);
+        }
+    }
 
     private static final long GRACE_MILLIS = 3_000;
 
     private final Site site;
     private final String name;
     private final SimStore.Faults storeFaults = new SimStore.Faults();
+    final SimStore.Faults linkFaults = new SimStore.Faults();
     private final List<Run> runs = new ArrayList<>();
 
     LuceneNode(Site site, String name) {
@@ -113,6 +128,7 @@ final class LuceneNode implements Machine {
         Snapshots snapshots;
         Feeds.Means rebuilds;
         Replication replication;
+        Regions regions;
         private final Path directory = site.directory().resolve(name + "-" + runs.size());
         private final List<ShardStorage> storages = new CopyOnWriteArrayList<>();
         private Primaries primaries;
@@ -140,7 +156,8 @@ final class LuceneNode implements Machine {
             MemoryBudget memory = new MemoryBudget(256 << 20);
             primaries = new Primaries(catalog, new Schemas(catalog), view, transport, scheduler, ledger);
             resources = new IndexResources(scheduler.threads("index"), scheduler.processors());
-            ShardHost host = notingStorages(LuceneHosts.on(directory, resources, catalog, primaries));
+            ShardHost real = LuceneHosts.on(directory, resources, catalog, primaries);
+            ShardHost host = notingStorages(real);
             NodeContext context = new NodeContext(
                     fibers,
                     bucket,
@@ -153,6 +170,7 @@ final class LuceneNode implements Machine {
                     memory,
                     () -> {});
             replication = new Replication(context);
+            if (site.otherRegion() != null) pair(real, context);
             writes = new WriteRouter(catalog, view, transport, scheduler, memory);
             rebuilds = new Feeds.Means(catalog, writes, scheduler, memory);
             primaries.feedWith(new Feeds(rebuilds));
@@ -170,6 +188,17 @@ final class LuceneNode implements Machine {
                 janitor.sweep(shard -> catalog.current().byUuid(shard.indexUuid()) != null);
                 definitions.sweep();
             }
+        }
+
+        /** Two nodes do the controller's chores, as when one has not noticed its successor. */
+        private void pair(ShardHost host, NodeContext context) {
+            SimStore link = new SimStore(site.world(), site.otherRegion(), fibers, linkFaults);
+            regions = LuceneHosts.regionsOf(host, context, catalog, replication, new Bucket(fibers, _ -> link, 16_000));
+            catalog.onChange(_ -> fibers.start(() -> {
+                replication.onCatalog();
+                regions.onCatalog();
+            }));
+            regions.tend(() -> name.endsWith("1") || name.endsWith("2"));
         }
 
         private SharedCatalog.Audience audience() {

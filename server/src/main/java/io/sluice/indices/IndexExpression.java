@@ -99,16 +99,14 @@ public record IndexExpression(
     /** As {@link #openTargets}, to find each document once. So a wildcard passes over a rebuild's target if it matches the source too, even a closed one. */
     public List<IndexTarget> searchedTargets(Catalog catalog) {
         List<IndexTarget> targets = openTargets(catalog);
-        if (catalog.rebuilds().isEmpty()
-                || targets.stream()
-                        .allMatch(target -> catalog.rebuildInto(target.index().uuid()) == null)) return targets;
+        if (targets.stream().allMatch(target -> Rebuild.sourceFilling(target.index(), catalog) == null)) return targets;
         Set<String> uuids = andClosed().targets(catalog).stream()
                 .map(target -> target.index().uuid())
                 .collect(Collectors.toSet());
         return targets.stream()
                 .filter(target -> {
-                    Rebuild rebuild = catalog.rebuildInto(target.index().uuid());
-                    return rebuild == null || !uuids.contains(rebuild.source()) || names(target.index());
+                    String source = Rebuild.sourceFilling(target.index(), catalog);
+                    return source == null || !uuids.contains(source) || names(target.index());
                 })
                 .toList();
     }

@@ -85,6 +85,13 @@ public final class IndexResolver {
         return catalogs.lookUp(question, maxStaleness);
     }
 
+    /** Whether the name stands for an index that follows another region, and so has no primary to answer a get. */
+    public boolean isImported(String name) {
+        Catalog known = cached();
+        IndexMetadata index = known.indices().get(name);
+        return index != null ? index.isImported() : known.byAlias(name).stream().anyMatch(IndexMetadata::isImported);
+    }
+
     /** Whether the cached catalog is good for any request. */
     public boolean needsNoRead() {
         return catalogs.needsNoRead();
@@ -112,10 +119,7 @@ public final class IndexResolver {
 
     /** Completes once no name can lead to an older place than it did for the token's maker, or with a 503. */
     public CompletableFuture<Catalog> covering(@Nullable Token token) {
-        Catalog known = cached();
-        return token == null || known.version() >= token.catalogVersion()
-                ? CompletableFuture.completedFuture(known)
-                : latest();
+        return token == null ? CompletableFuture.completedFuture(cached()) : catalogs.covering(token);
     }
 
     /** Throws a 403 unless the scope covers the name, or all that the pattern can match, and every index that an alias of that name has. */

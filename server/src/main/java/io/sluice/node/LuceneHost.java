@@ -3,17 +3,24 @@ package io.sluice.node;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Region;
 import io.sluice.error.Failures;
 import io.sluice.format.Pin;
+import io.sluice.id.Eras;
 import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LuceneStorage;
+import io.sluice.region.RegionHost;
+import io.sluice.region.Regions;
+import io.sluice.region.Tail;
 import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.ShardHost;
 import io.sluice.shard.ShardStorage;
+import io.sluice.source.Wildcards;
+import io.sluice.write.LastCopies;
 import io.sluice.write.primary.Primaries;
 import io.sluice.write.primary.RecordSummaries;
 import io.sluice.write.route.WriteRouter;
@@ -28,10 +35,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Gives replication its Lucene shards. */
-final class LuceneHost implements ShardHost {
+final class LuceneHost implements ShardHost, RegionHost {
 
     private static final long DEFAULT_REFRESH_MILLIS = 1_000;
 
@@ -48,6 +56,7 @@ final class LuceneHost implements ShardHost {
     private final Set<ShardId> damaged = ConcurrentHashMap.newKeySet();
 
     private volatile @Nullable WriteRouter writes;
+    private volatile @Nullable Regions regions;
 
     LuceneHost(
             ShardDisk disk,
@@ -63,6 +72,7 @@ final class LuceneHost implements ShardHost {
                 .collect(Collectors.toSet());
         this.primaries = primaries;
         this.onDamage = onDamage;
+        primaries.countImportedIn(opened::get);
     }
 
     @Override
@@ -115,7 +125,71 @@ final class LuceneHost implements ShardHost {
     @Override
     public Primary promote(ShardId shard, long term, @Nullable CommitPoint base, PrimaryLink link) throws IOException {
         requireMapping(shard, base == null ? 0 : base.mappingVersion());
-        return primaries.promote(shard, Objects.requireNonNull(opened.get(shard)), term, base, link);
+        // The shard's terms may have gone on to an era that this node has not heard of.
+        if (Eras.of(term) > Eras.of(firstTerm(shard))) refreshCatalog(shard);
+        IndexMetadata index = catalog.current().byUuid(shard.indexUuid());
+        if (term < firstTerm(index))
+            throw new CancellationException("the index of " + shard + " has begun a later era");
+        LuceneStorage storage = Objects.requireNonNull(opened.get(shard));
+        if (index != null && index.isImported())
+            return Objects.requireNonNull(regions).openImporter(index, shard, term, base, storage, link);
+        Primary primary = primaries.promote(shard, storage, term, base, link);
+        try {
+            if (base != null && base.imported() != null) Tail.replay(base.imported(), storage, primary);
+            return primary;
+        } catch (IOException | RuntimeException e) {
+            IOUtils.closeWhileHandlingException(primary::close);
+            throw e;
+        }
+    }
+
+    /** They are made after replication. */
+    void importWith(Regions made) {
+        regions = made;
+    }
+
+    @Override
+    public long firstTerm(ShardId shard) {
+        return firstTerm(catalog.current().byUuid(shard.indexUuid()));
+    }
+
+    private static long firstTerm(@Nullable IndexMetadata index) {
+        return index == null || index.region() == null
+                ? 1
+                : Eras.firstTerm(index.region().era());
+    }
+
+    @Override
+    public boolean isSuperseded(ShardId shard, long term, long maxSeqNo) {
+        IndexMetadata index = catalog.current().byUuid(shard.indexUuid());
+        if (index == null || index.region() == null) return false;
+        if (!index.isImported()) return index.region().role() == Region.Role.FENCED;
+        // A rebuild's target may have been far from whole a moment before its switch.
+        return term < firstTerm(index)
+                || (index.definition().damage() == null
+                        && maxSeqNo < LastCopies.of(index).inShard(shard.number()));
+    }
+
+    @Override
+    public boolean isFollowed(ShardId shard) {
+        Catalog known = catalog.current();
+        IndexMetadata index = known.byUuid(shard.indexUuid());
+        return index != null && !index.isImported() && Region.isFollowed(known, index.uuid());
+    }
+
+    @Override
+    public boolean matches(String pattern, String indexName) {
+        return Wildcards.matches(pattern, indexName);
+    }
+
+    @Override
+    public CommitPoint blank() {
+        return LuceneStorage.blank();
+    }
+
+    @Override
+    public long lastRecordIn(CommitPoint commitPoint) {
+        return RecordSummaries.lastRecordIn(commitPoint);
     }
 
     @Override
@@ -161,8 +235,9 @@ final class LuceneHost implements ShardHost {
         Catalog known = catalog.current();
         IndexMetadata index = known.byUuid(shard.indexUuid());
         if (index == null || index.definition().damage() != null) return null;
-        // A rewind to when a rebuild was still filling it would give only a part.
-        long retentionMillis = known.rebuildInto(index.uuid()) == null ? index.retentionMillis() : 0;
+        // A rewind to when a rebuild was still filling it would give only a part. An importer has no log.
+        long retentionMillis =
+                known.rebuildInto(index.uuid()) == null && !index.isImported() ? index.retentionMillis() : 0;
         return new Keeping(
                 retentionMillis, RecordSummaries.idOf(index.definition().id()));
     }

@@ -7,6 +7,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.sluice.binary.Formats;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
+import io.sluice.blob.Priority;
 import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.blob.s3.S3Settings;
 import io.sluice.capacity.LowPriority;
@@ -38,6 +39,7 @@ import io.sluice.metrics.TrafficTotals;
 import io.sluice.probe.ConditionWatch;
 import io.sluice.probe.SameBucket;
 import io.sluice.probe.WriteTrials;
+import io.sluice.region.Regions;
 import io.sluice.replication.Replication;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.takeover.Retirement;
@@ -47,6 +49,7 @@ import io.sluice.rest.Route;
 import io.sluice.rest.WaitingServer;
 import io.sluice.rest.admin.AdminEndpoints;
 import io.sluice.rest.admin.cluster.StalenessSetting;
+import io.sluice.rest.admin.indices.ReplicationEndpoints;
 import io.sluice.rest.admin.rebuild.SwitchedTasks;
 import io.sluice.rest.admin.security.SecurityEndpoints;
 import io.sluice.rest.admin.task.JobTasks;
@@ -103,6 +106,7 @@ final class Node {
     private final ClusterMember cluster;
     private final Primaries primaries;
     private final Replication replication;
+    private final Regions regions;
     private final LagWatch lag;
     private final AdminEndpoints admin;
     private final StalenessSetting staleness;
@@ -232,6 +236,9 @@ final class Node {
                 memory,
                 status::onChange);
         replication = new Replication(context);
+        regions = new Regions(context, catalog, replication, host, leaderBucket(options, security));
+        host.importWith(regions);
+        catalog.coverLeaderWith(regions::cover);
         primaries.onAwaited(shard -> fibers.start(() -> replication.hastenTakeover(shard)));
         Gauge.builder("sluice.log.limit.bytes", () -> NodeContext.forBusyShards(context.logBytes()))
                 .description("Unpublished log at which this node holds writes back")
@@ -274,6 +281,8 @@ final class Node {
         Housekeeping chores = new Housekeeping(context, cluster, catalog, replication);
         fibers.run(replication::start).join();
         catalog.onChange(_ -> fibers.start(replication::onCatalog));
+        catalog.onChange(_ -> fibers.start(regions::onCatalog));
+        regions.tend(cluster::isController);
         fibers.start(storedCatalog::keepFresh);
         LoadWatch load = new LoadWatch(
                 fibers,
@@ -317,6 +326,15 @@ final class Node {
                         && !warmUp.holdsClientsOff());
         cluster.start();
         LOG.info("{} listens at {}", options.name, httpUrl);
+    }
+
+    /** Null if there is none. Its urgent requests have connections of their own, as those to this region's store do. */
+    private @Nullable Bucket leaderBucket(NodeCommand options, @Nullable Security security) {
+        S3Settings settings = options.leader.toSettings(options.store, options.name, security);
+        if (settings == null) return null;
+        BlobStore urgent = new S3BlobStore(settings);
+        BlobStore bulk = new S3BlobStore(settings);
+        return new Bucket(fibers, priority -> priority == Priority.URGENT ? urgent : bulk, Bucket.PART_BYTES);
     }
 
     /** The log's room is kept from the start, since a takeover must read another writer's log however full the heap is. */
@@ -368,6 +386,9 @@ final class Node {
         var search = new SearchEndpoints(searches, resolver, documents::source, writes::hasten, staleness::limit);
         return Stream.of(
                         admin.routes(),
+                        new ReplicationEndpoints(
+                                        regions, resolver, new CatalogEditor(catalog, writes), admin.indexCreator())
+                                .routes(),
                         documents.routes(search.copyReads()),
                         new ByQueryEndpoints(
                                         new JobMeans(

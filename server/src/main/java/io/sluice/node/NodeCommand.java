@@ -3,6 +3,7 @@ package io.sluice.node;
 import static io.sluice.option.Arguments.require;
 
 import io.sluice.blob.LogAllowance;
+import io.sluice.blob.s3.S3LeaderOptions;
 import io.sluice.blob.s3.S3Options;
 import io.sluice.capacity.HeapPages;
 import io.sluice.capacity.LowPriority;
@@ -113,6 +114,9 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Mixin
     S3Options store;
+
+    @Mixin
+    S3LeaderOptions leader = new S3LeaderOptions();
 
     @Mixin
     SecurityOption security;

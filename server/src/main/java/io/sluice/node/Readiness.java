@@ -1,6 +1,7 @@
 package io.sluice.node;
 
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus.CopyStatus;
@@ -74,7 +75,9 @@ final class Readiness {
         this(
                 clock,
                 cluster,
-                () -> catalog.current().indices().values().stream().flatMap(index -> index.shardIds().stream()),
+                () -> catalog.current().indices().values().stream()
+                        .filter(Readiness::canServe)
+                        .flatMap(index -> index.shardIds().stream()),
                 () -> status.current().copies());
     }
 
@@ -84,6 +87,13 @@ final class Readiness {
         this.cluster = cluster;
         this.shards = shards;
         this.ownCopies = ownCopies;
+    }
+
+    /** One that is paused or fenced refuses searches until an operator acts. */
+    private static boolean canServe(IndexMetadata index) {
+        return index.region() == null
+                || index.region().follows()
+                || index.region().leads();
     }
 
     /** Any thread may call it, and it does not block. */

@@ -92,6 +92,12 @@ public final class StoreCommand implements Callable<Integer> {
             description = "Certificates to trust when calling the other members.")
     private @Nullable Path trustedCa;
 
+    @Option(names = "--far-clients", paramLabel = "NAME*", description = "These clients are in another region.")
+    private String farClients = "";
+
+    @Option(names = "--far-latency", paramLabel = "MS", description = "What that adds to each of their requests.")
+    private long farLatencyMs = 90;
+
     @Mixin
     private SecurityOption securityOption;
 
@@ -128,6 +134,7 @@ public final class StoreCommand implements Callable<Integer> {
                 journal == null ? null : new StoreSettings.JournalSettings(journal, journalBodies),
                 keys,
                 tls,
-                new StoreSettings.Group(group, member, authority));
+                new StoreSettings.Group(group, member, authority),
+                new StoreSettings.Distance(farClients, farLatencyMs));
     }
 }

@@ -56,6 +56,7 @@ public final class StoreServer implements Closeable {
         SignatureVerifier authenticator = credentials == null ? null : new SignatureVerifier(credentials);
         FaultInjector faults =
                 new FaultInjector(settings.latency(), settings.requestsPerSecond(), settings.seed(), System::nanoTime);
+        faults.setDistance(settings.distance().clients(), settings.distance().latencyMs());
         Statistics statistics = new Statistics(objects.contents());
         CapShare share = new CapShare(peers, statistics::requests, faults);
         s3 = new S3Handler(new Operations(objects), faults, statistics, authenticator, partition);

@@ -24,7 +24,40 @@ public record StoreSettings(
         @Nullable JournalSettings journal,
         @Nullable StoreCredentials credentials,
         @Nullable Tls tls,
-        Group group) {
+        Group group,
+        Distance distance) {
+    /** The clients whose names match the pattern are in another region, and each of their requests takes so much longer. */
+    public record Distance(String clients, long latencyMs) {
+
+        public Distance {
+            if (latencyMs < 0) throw new MistakeException("--far-latency must not be negative");
+        }
+    }
+
+    /** With no client far away. */
+    public StoreSettings(
+            Path directory,
+            InetSocketAddress address,
+            double requestsPerSecond,
+            LatencyModel latency,
+            long seed,
+            @Nullable JournalSettings journal,
+            @Nullable StoreCredentials credentials,
+            @Nullable Tls tls,
+            Group group) {
+        this(
+                directory,
+                address,
+                requestsPerSecond,
+                latency,
+                seed,
+                journal,
+                credentials,
+                tls,
+                group,
+                new Distance("", 0));
+    }
+
     public record JournalSettings(Path file, boolean keepBodies) {}
 
     /** PEM files. */

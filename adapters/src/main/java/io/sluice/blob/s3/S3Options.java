@@ -66,6 +66,22 @@ public final class S3Options {
         this.trustedCa = trustedCa;
     }
 
+    /** The same, but for what is given. */
+    S3Options except(
+            List<URI> otherEndpoints,
+            @Nullable String otherBucket,
+            @Nullable String otherRegion,
+            @Nullable Path otherCredentials,
+            @Nullable Path otherCa) {
+        return new S3Options(
+                otherEndpoints.isEmpty() ? endpoints : otherEndpoints,
+                otherBucket == null ? bucket : otherBucket,
+                otherRegion == null ? region : otherRegion,
+                otherCredentials == null ? credentialsFile : otherCredentials,
+                awsCredentials && otherCredentials == null,
+                otherCa == null ? trustedCa : otherCa);
+    }
+
     /**
      * Unless other credentials are given, the store is taken to be the cluster's own, whose keys and authority are in
      * the security folder. Throws IllegalArgumentException, with a message for the user, if the options do not fit.

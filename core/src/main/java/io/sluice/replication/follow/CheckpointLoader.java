@@ -12,6 +12,7 @@ import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Trace;
+import io.sluice.shard.Imported;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
 import java.io.UncheckedIOException;
@@ -26,6 +27,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +50,7 @@ final class CheckpointLoader {
     private LongSupplier movedWhileFetching = () -> 0;
     private boolean mayHaveLeftovers = true;
     private boolean hasServed;
+    private @Nullable Imported servedImport;
 
     CheckpointLoader(NodeContext node, ShardId shard, ShardStorage storage) {
         this.node = node;
@@ -166,9 +169,12 @@ final class CheckpointLoader {
         long fetchedAt = node.now();
         node.fibers().perform(() -> {
             node.host().requireMapping(shard, manifest.mappingVersion());
+            Imported imported = manifest.imported();
+            if (imported != null && !imported.continues(servedImport)) storage.forgetServed();
             storage.serve(manifest.id(), manifest.commitPoint());
         });
         hasServed = true;
+        servedImport = manifest.imported();
         Trace.OPEN.tookMillis(node.now() - fetchedAt);
         drop(slices.headMap(manifest.id(), true));
     }

@@ -7,6 +7,7 @@ import io.sluice.format.Head;
 import io.sluice.format.Manifest;
 import io.sluice.format.Owner;
 import io.sluice.format.Pointer;
+import io.sluice.format.StoredFile;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.CopyReport;
@@ -17,6 +18,8 @@ import io.sluice.runtime.Moment;
 import io.sluice.runtime.Trace;
 import io.sluice.shard.Crowding;
 import io.sluice.shard.Freshness;
+import io.sluice.shard.ImportHost;
+import io.sluice.shard.LeaderProof;
 import io.sluice.shard.ShardStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,6 +52,7 @@ public final class Copy {
     private final FollowedWriter source = new FollowedWriter();
     private final Proofs proofs;
     private final UnseenWrites unseen;
+    private final LeaderProofs leaders;
     private final Runnable onNewTerm;
     private final Lag lag = new Lag();
     private final Changes changes;
@@ -70,6 +74,7 @@ public final class Copy {
         this.sliceFetcher = sliceFetcher;
         this.onNewTerm = onNewTerm;
         this.proofs = new Proofs(node.now());
+        this.leaders = new LeaderProofs(node.host(), Moment.now(node.fibers()));
         this.changes = new Changes(node.fibers());
         this.unseen = closed != null ? closed.unseen : nothingKnown(node, shard);
         // A disk that fails its reads has its copy reopened for each file, so only an applied checkpoint clears its
@@ -93,8 +98,41 @@ public final class Copy {
     /** Null until it has applied a checkpoint that was read from the bucket since it was opened. */
     public @Nullable Freshness freshness() {
         if (proofs.proven() == null || !open) return null;
-        Moment current = unseen.currentAsOf();
+        Moment current = currentAsOf();
         return () -> Math.min(current.ageMillis(), Freshness.UNKNOWN_AGE_MILLIS);
+    }
+
+    private Moment currentAsOf() {
+        return leaders.limit(unseen.currentAsOf());
+    }
+
+    /** What a copy of the leader's shard can tell those of this region. Null until it has a proof. */
+    public @Nullable LeaderProof asLeaderProof() {
+        return proofs.proven() == null
+                ? null
+                : new LeaderProof(appliedId(), Math.max(0, currentAsOf().ageMillis()));
+    }
+
+    /** As {@link UnseenWrites#completeAsOf}, or null if it has no proof. */
+    public @Nullable Moment completeAsOf(CheckpointId checkpoint, long seqNo) {
+        Moment proven = proofs.proven();
+        return proven == null ? null : unseen.completeAsOf(checkpoint, seqNo, proven);
+    }
+
+    /** The last write that it knows of, whether or not it has that. */
+    public long knownSeqNo() {
+        return unseen.knownSeqNo();
+    }
+
+    /** Those of the newest head that it has seen. */
+    public List<List<StoredFile>> pendingMerges() {
+        Head.Entry entry = source.entry();
+        return entry == null ? List.of() : entry.merges();
+    }
+
+    public boolean isIn(ShardStorage storage) {
+        CheckpointLoader current = loader;
+        return current != null && current.storage().equals(storage);
     }
 
     /** Not null once {@link #freshness} is not. */
@@ -174,6 +212,13 @@ public final class Copy {
     /** As {@link UnseenWrites#onCheckpoint}. */
     void onUnpublished(CheckpointId checkpoint, Owner.@Nullable LogRange log) {
         if (unseen.onCheckpoint(checkpoint, log, proofs.proven())) onNewTerm.run();
+        ImportHost importers = node.importHost();
+        if (importers != null)
+            importers.onLogStart(shard, checkpoint.term(), log == null ? Long.MAX_VALUE : log.from());
+    }
+
+    LeaderProofs leaders() {
+        return leaders;
     }
 
     UnseenWrites unseen() {
@@ -186,11 +231,12 @@ public final class Copy {
         if (proven == null) return;
         boolean wasCurrent = isCurrent();
         unseen.review(proven);
+        leaders.review(unseen.currentAsOf());
         if (!wasCurrent && isCurrent()) node.statusChanged().run();
     }
 
     private boolean isCurrent() {
-        return unseen.currentAsOf().ageMillis() <= Freshness.LIMIT_MILLIS;
+        return currentAsOf().ageMillis() <= Freshness.LIMIT_MILLIS;
     }
 
     /** Learns of a published checkpoint. */
@@ -228,10 +274,10 @@ public final class Copy {
     boolean awaitsProofInOwnName() {
         return proofs.serving()
                 && isCurrent()
-                && unseen.currentAsOf().ageMillis() > node.cluster().soleForMillis();
+                && currentAsOf().ageMillis() > node.cluster().soleForMillis();
     }
 
-    boolean hasRecentProof() {
+    public boolean hasRecentProof() {
         return proofs.isRecent();
     }
 
@@ -288,9 +334,9 @@ public final class Copy {
                 && node.bucket().budget().wasRefusedLately();
     }
 
-    NodeStatus.CopyStatus status() {
+    public NodeStatus.CopyStatus status() {
         CheckpointLoader current = loader;
-        long ageMillis = unseen.currentAsOf().ageMillis();
+        long ageMillis = currentAsOf().ageMillis();
         return new NodeStatus.CopyStatus(
                 shard,
                 appliedId(),
@@ -364,6 +410,7 @@ public final class Copy {
         boolean wasLate = lagMillis >= NOTICED_LAG_MILLIS;
         lag.onApplied(manifest.id());
         failures = 0;
+        leaders.onApplied(manifest);
         unseen.onApplied(manifest.id(), manifest.maxSeqNo());
         proofs.onApplied(manifest.id());
         reviewFreshness();

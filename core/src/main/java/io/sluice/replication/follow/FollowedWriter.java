@@ -90,6 +90,10 @@ final class FollowedWriter {
         readAt = Math.max(readAt, sentAt);
     }
 
+    long readAt() {
+        return readAt;
+    }
+
     void readSoon() {
         readSoon = true;
     }

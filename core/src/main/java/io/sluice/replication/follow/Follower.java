@@ -50,6 +50,11 @@ public final class Follower {
     /** On a very slow store a read begins this often at most, whether or not the last has ended. A proof is then this much older than a read is long. */
     private static final long OVERLAPPING_READS_MILLIS = 1_500;
 
+    /** No hints come from another region, so reads are how its checkpoints are found. Each of a sealed head also reads the owner records. */
+    private static final long LEADER_POLL_MILLIS = 200;
+
+    private static final long SPARING_POLL_MILLIS = 700;
+
     private final NodeContext node;
     private final Consumer<String> onSealed;
     private final Consumer<String> onDamaged;
@@ -59,6 +64,7 @@ public final class Follower {
     private final Signal wake;
     private final ConcurrentMap<ShardId, Copy> copies = new ConcurrentSkipListMap<>();
     private final Set<String> reading = new HashSet<>();
+    private String lastSealed = UNKNOWN;
     private Set<ShardId> wanted = new HashSet<>();
     private volatile boolean stopped;
 
@@ -71,6 +77,13 @@ public final class Follower {
         this.wake = new Signal(node.fibers());
         this.headReader = new HeadReader(node, this::learn, wake::raise);
         this.logWatch = new LogWatch(node, copies);
+    }
+
+    /** A running one for copies of another region's shards, as in {@link NodeContext#inBucket}. It takes no calls from other nodes. */
+    public static Follower ofLeader(NodeContext link) {
+        Follower follower = new Follower(link, _ -> {}, _ -> {});
+        follower.startReading();
+        return follower;
     }
 
     public void start() {
@@ -92,6 +105,10 @@ public final class Follower {
             return OneField.of(done);
         });
         handle(Messages.HAS_STOPPED, _ -> OneField.of(stopped && !node.cluster().mayHaveTwin()));
+        startReading();
+    }
+
+    private void startReading() {
         node.fibers().start(this::scheduleReads);
         node.fibers().start(logWatch::run);
     }
@@ -129,6 +146,11 @@ public final class Follower {
         wanted = new HashSet<>(shards);
         copies.values().stream().filter(copy -> !shards.contains(copy.shard())).forEach(Copy::close);
         shards.stream().filter(shard -> !copies.containsKey(shard)).forEach(shard -> open(shard, null));
+    }
+
+    public void add(ShardId shard) {
+        wanted.add(shard);
+        if (!copies.containsKey(shard)) open(shard, null);
     }
 
     public void drop(ShardId shard) {
@@ -192,7 +214,8 @@ public final class Follower {
         node.fibers().start(() -> {
             copy.run();
             copies.remove(shard);
-            if (wanted.contains(shard)) open(shard, copy);
+            // An importer needs the log's records again, and not just to know of them.
+            if (wanted.contains(shard)) open(shard, node.importHost() == null ? copy : null);
             node.statusChanged().run();
         });
     }
@@ -221,11 +244,12 @@ public final class Follower {
             Head.Entry entry = head.entry(copy.shard());
             if (entry != null) copy.onEntry(head, entry);
         }
+        if (head.sealed()) lastSealed = head.writer();
         if (head.sealed()) onSealed.accept(head.writer());
     }
 
     private void fetchSlices(Head head, List<Copy> concerned) {
-        if (Keys.nodeOf(head.writer()).equals(node.name())) return;
+        if (node.importHost() == null && Keys.nodeOf(head.writer()).equals(node.name())) return;
         List<SliceFetcher.Want> wants = new ArrayList<>();
         for (Copy copy : concerned) {
             Head.Entry entry = head.entry(copy.shard());
@@ -260,8 +284,7 @@ public final class Follower {
             for (Map.Entry<String, List<Copy>> group : byWriter.entrySet()) {
                 if (reading.contains(group.getKey())) continue;
                 long dueIn = group.getValue().stream()
-                                .mapToLong(copy -> copy.source()
-                                        .nextReadAt(node.bucket().budget().underPressure()))
+                                .mapToLong(copy -> nextReadAt(copy.source()))
                                 .min()
                                 .orElseThrow()
                         - node.now();
@@ -272,6 +295,14 @@ public final class Follower {
             if (gap > 0) node.fibers().sleep(gap);
             wake.await(wait - gap);
         }
+    }
+
+    private long nextReadAt(FollowedWriter source) {
+        boolean sparing = node.bucket().budget().underPressure();
+        if (node.importHost() == null) return source.nextReadAt(sparing);
+        boolean slowly = sparing || source.writer() == null || lastSealed.equals(source.writer());
+        return Math.min(
+                source.nextReadAt(sparing), source.readAt() + (slowly ? SPARING_POLL_MILLIS : LEADER_POLL_MILLIS));
     }
 
     private void startRead(String writer, List<Copy> group) {

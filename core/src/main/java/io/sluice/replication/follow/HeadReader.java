@@ -174,7 +174,8 @@ final class HeadReader {
         if (checkpoint == null) return;
         copy.aimAtIfNew(checkpoint);
         // The writer neither waits for a copy that it does not list nor keeps files for it.
-        if (latest.copies().contains(node.name())) copy.prove(checkpoint.id(), sentAt);
+        // An importer needs neither, since it only passes on what it has loaded whole.
+        if (latest.copies().contains(node.name()) || node.importHost() != null) copy.prove(checkpoint.id(), sentAt);
     }
 
     private static @Nullable Owner readOwner(Requests requests, Copy copy) {

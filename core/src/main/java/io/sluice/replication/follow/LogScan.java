@@ -14,7 +14,9 @@ import io.sluice.id.ShardId;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Moment;
+import io.sluice.shard.ImportHost;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +34,10 @@ final class LogScan {
     private static final int SLOTS_PER_READ_AHEAD = 6;
 
     private static final int MAX_READS = 4;
+
+    /** Enough for a load's 200 slots a second, a quarter of a second away. */
+    private static final int MAX_READS_OF_A_LEADER = 64;
+
     private static final long NOT_IN_THIS_LOG = -1;
 
     private sealed interface Found {}
@@ -39,7 +45,7 @@ final class LogScan {
     /** A free slot, or the seal. */
     private record End(boolean sealed, Moment readAt) implements Found {}
 
-    private record Records(Map<ShardTerm, Long> maxSeqNos) implements Found {}
+    private record Records(Map<ShardTerm, Long> maxSeqNos, Map<ShardTerm, List<byte[]>> imported) implements Found {}
 
     private record Damaged(byte[] bytes) implements Found {}
 
@@ -55,15 +61,19 @@ final class LogScan {
         this.copies = copies;
     }
 
-    /** Reads what some of the copies need. The others learn from the same slots. */
-    void readFor(List<Copy> needy) {
+    /** Reads what some of the copies need. The others learn from the same slots. Returns how many it has read.
+     *
+     * @param expected about how many there are in a leader's log
+     */
+    int readFor(List<Copy> needy, int expected) {
+        int found = 0;
         Requests requests = node.bucket()
                 .requests(Priority.URGENT, () -> needy.stream().anyMatch(copy -> nextSlot(copy) != NOT_IN_THIS_LOG));
         Deque<CompletableFuture<Found>> reads = new ArrayDeque<>();
         try {
             long slot = firstNeeded(needy, 0);
-            for (int found = 0; slot != NOT_IN_THIS_LOG; found++) {
-                while (reads.size() < Math.min(MAX_READS, 1 + found / SLOTS_PER_READ_AHEAD)) {
+            for (; slot != NOT_IN_THIS_LOG; found++) {
+                for (int window = window(found, expected, reads.size()); reads.size() < window; ) {
                     String key = Keys.log(writer, slot + reads.size());
                     reads.add(node.fibers().supply(() -> read(requests, key)));
                 }
@@ -79,6 +89,13 @@ final class LogScan {
             LOG.error("cannot follow the log of {}: {}", writer, e.getMessage());
         }
         copies.forEach(Copy::reviewFreshness);
+        return Math.max(0, found - 1);
+    }
+
+    /** A leader's log is read in rounds. A read that was sent later than one which finds the end might fetch a slot in vain. */
+    private int window(int found, int expected, int underWay) {
+        if (node.importHost() == null) return Math.min(MAX_READS, 1 + found / SLOTS_PER_READ_AHEAD);
+        return underWay > 0 ? 0 : Math.min(MAX_READS_OF_A_LEADER, 1 + Math.max(found, expected + expected / 4));
     }
 
     private long firstNeeded(List<Copy> needy, long from) {
@@ -101,8 +118,17 @@ final class LogScan {
             UnseenWrites unseen = copy.unseen();
             switch (found) {
                 case End end -> unseen.onEndOfLog(end.sealed(), end.readAt());
-                case Records records ->
-                    unseen.onSlot(records.maxSeqNos().getOrDefault(new ShardTerm(copy.shard(), unseen.term()), -1L));
+                case Records records -> {
+                    ShardTerm own = new ShardTerm(copy.shard(), unseen.term());
+                    unseen.onSlot(records.maxSeqNos().getOrDefault(own, -1L));
+                    ImportHost importers = node.importHost();
+                    if (importers != null)
+                        importers.onRecords(
+                                own.shard(),
+                                own.term(),
+                                slot,
+                                records.imported().getOrDefault(own, List.of()));
+                }
                 case Damaged damaged -> {
                     if (!SlotShards.mayInclude(damaged.bytes(), copy.shard())) unseen.onSlot(-1);
                 }
@@ -128,10 +154,14 @@ final class LogScan {
             LogSlot slot = LogSlot.decoderAt(key).apply(bytes);
             if (slot.seal()) return new End(true, sentAt);
             Map<ShardTerm, Long> maxSeqNos = new HashMap<>();
-            for (LogSlot.Item item : slot.items())
-                maxSeqNos.merge(
-                        new ShardTerm(item.shard(), item.term()), node.host().maxSeqNoOf(item.payload()), Math::max);
-            return new Records(maxSeqNos);
+            Map<ShardTerm, List<byte[]>> imported = new HashMap<>();
+            for (LogSlot.Item item : slot.items()) {
+                ShardTerm of = new ShardTerm(item.shard(), item.term());
+                maxSeqNos.merge(of, node.host().maxSeqNoOf(item.payload()), Math::max);
+                if (node.importHost() != null)
+                    imported.computeIfAbsent(of, _ -> new ArrayList<>()).add(item.payload());
+            }
+            return new Records(maxSeqNos, imported);
         } catch (CorruptDataException _) {
             return LogSlot.isSeal(key, bytes) ? new End(true, sentAt) : new Damaged(bytes);
         }

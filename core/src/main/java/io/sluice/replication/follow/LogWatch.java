@@ -10,6 +10,7 @@ import io.sluice.runtime.Moment;
 import io.sluice.runtime.Signal;
 import io.sluice.schema.Records;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /**
  * Tells this node's copies which writes their writers have acknowledged. It asks each writer, which costs no request to the store, and
@@ -33,10 +35,16 @@ final class LogWatch {
     /** An ordinary failover is over by then, and a longer one leaves 6 s for the reading before a copy would refuse. */
     private static final long READ_LOG_AFTER_MILLIS = 3_000;
 
+    /** No writer of another region can be asked, so its log is read all the time. */
+    private static final long LEADERS_LOG_EVERY_MILLIS = 500;
+
     private final NodeContext node;
     private final Map<ShardId, Copy> copies;
     private final Signal wake;
     private final Set<String> scanning = new HashSet<>();
+
+    /** How many slots the last reading of each leader's log has found. */
+    private final Map<String, Integer> lastFound = new HashMap<>();
 
     /** @param copies a view of all on this node */
     LogWatch(NodeContext node, Map<ShardId, Copy> copies) {
@@ -59,11 +67,23 @@ final class LogWatch {
                     byWriter.computeIfAbsent(unread.writer(), _ -> new ArrayList<>())
                             .add(copy);
             }
-            byWriter.forEach((writer, group) -> node.fibers().start(() -> watch(writer, group)));
+            boolean ofLeader = node.importHost() != null;
+            BiConsumer<String, List<Copy>> watching = ofLeader ? this::readLeadersLog : this::watch;
+            byWriter.forEach((writer, group) -> node.fibers().start(() -> watching.accept(writer, group)));
+            lastFound.keySet().retainAll(byWriter.keySet());
             int shards = byWriter.values().stream().mapToInt(List::size).sum();
             long gap = Math.clamp(2 * node.passes().urgentGapMillis(shards), MIN_GAP_MILLIS, ASK_EVERY_MILLIS);
             node.fibers().sleep(gap);
-            wake.await(ASK_EVERY_MILLIS - gap);
+            wake.await(Math.max(0, (ofLeader ? LEADERS_LOG_EVERY_MILLIS : ASK_EVERY_MILLIS) - gap));
+        }
+    }
+
+    private void readLeadersLog(String writer, List<Copy> group) {
+        if (!scanning.add(writer)) return;
+        try {
+            lastFound.put(writer, new LogScan(node, writer, group).readFor(group, lastFound.getOrDefault(writer, 0)));
+        } finally {
+            scanning.remove(writer);
         }
     }
 
@@ -81,7 +101,7 @@ final class LogWatch {
                 .toList();
         if (blind.isEmpty() || !scanning.add(writer)) return;
         try {
-            new LogScan(node, writer, group).readFor(blind);
+            new LogScan(node, writer, group).readFor(blind, 0);
             for (Copy copy : group) {
                 long doubted = copy.unseen().takeDoubted();
                 if (doubted >= 0) node.host().hasten(copy.shard(), doubted);
@@ -96,6 +116,7 @@ final class LogWatch {
             Copy copy = copies.get(shard.shard());
             if (copy == null) continue;
             copy.unseen().onAnswer(shard, answer.slots(), askedAt);
+            if (shard.leader() != null) copy.leaders().onAnswer(shard.leader(), askedAt);
             copy.reviewFreshness();
         }
     }

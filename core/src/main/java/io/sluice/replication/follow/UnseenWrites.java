@@ -88,6 +88,23 @@ final class UnseenWrites {
         currentAsOf = currentAsOf.orYounger(bound);
     }
 
+    /** A moment up to which that checkpoint, with the later writes up to that one, has all that were acknowledged. Null if it is older than the applied. */
+    @Nullable
+    Moment completeAsOf(CheckpointId checkpoint, long seqNo, Moment proven) {
+        if (applied.checkpoint().isAfter(checkpoint)) return null;
+        Moment bound = unread == null ? proven : proven.orEarlier(knownAsOf);
+        for (Pending writes : pending) {
+            if (writes.upTo().checkpoint().isAfter(checkpoint) || writes.upTo().seqNo() > seqNo)
+                bound = bound.orEarlier(writes.acknowledgedAfter());
+        }
+        return bound;
+    }
+
+    /** The last write that it knows of, or -1. */
+    long knownSeqNo() {
+        return Math.max(known.seqNo(), applied.seqNo());
+    }
+
     void onApplied(CheckpointId checkpoint, long maxSeqNo) {
         if (checkpoint.isAfter(applied.checkpoint())) applied = new Position(checkpoint, maxSeqNo);
         pending.removeIf(writes -> !lacks(writes.upTo()));

@@ -3,7 +3,9 @@ package io.sluice.replication.message;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.schema.Tag;
+import io.sluice.shard.LeaderProof;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a writer had acknowledged at one instant. It holds whether or not the writer was deposed by then, and says nothing of later
@@ -20,16 +22,22 @@ public record Acknowledged(@Tag(1) long slots, @Tag(2) List<Shard> shards) {
     public static final Acknowledged NOTHING = new Acknowledged(0, List.of());
 
     /**
-     * One shard. The last three numbers are about its acknowledged writes that {@code published} lacks.
+     * One shard. The three numbers are about its acknowledged writes that {@code published} lacks.
      *
      * @param maxSeqNo -1 if there are none
      * @param ageMillis how long ago the first was acknowledged
      * @param refreshMillis the shortest refresh interval under which one was taken
+     * @param leader if the shard follows another region
      */
     public record Shard(
             @Tag(1) ShardId shard,
             @Tag(2) CheckpointId published,
             @Tag(3) long maxSeqNo,
             @Tag(4) long ageMillis,
-            @Tag(5) long refreshMillis) {}
+            @Tag(5) long refreshMillis,
+            @Tag(6) @Nullable LeaderProof leader) {
+        public Shard with(@Nullable LeaderProof proof) {
+            return new Shard(shard, published, maxSeqNo, ageMillis, refreshMillis, proof);
+        }
+    }
 }

@@ -7,6 +7,7 @@ import io.sluice.id.ShardId;
 import io.sluice.load.Passes;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.runtime.Fibers;
+import io.sluice.shard.ImportHost;
 import io.sluice.shard.ShardHost;
 import io.sluice.transport.Transport;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,27 @@ public record NodeContext(
     /** More is quicker as several packs side by side, but each costs a request of the writer and of every follower. */
     public long fullPackBytes() {
         return 2 * packBytes;
+    }
+
+    /** For copies that follow another region's bucket. Their status is not this node's. */
+    public NodeContext inBucket(Bucket leaders, ImportHost importers) {
+        return new NodeContext(
+                fibers,
+                leaders,
+                transport,
+                cluster,
+                importers,
+                cleanupGraceMillis,
+                packBytes,
+                logBytes,
+                memory,
+                () -> {},
+                passes);
+    }
+
+    /** Null unless the bucket is another region's. */
+    public @Nullable ImportHost importHost() {
+        return host instanceof ImportHost importers ? importers : null;
     }
 
     public String name() {

@@ -34,12 +34,13 @@ final class AcknowledgedWrites {
 
     Acknowledged.Shard report(Manifest published) {
         if (unpublished.isEmpty())
-            return new Acknowledged.Shard(published.shard(), published.id(), -1, 0, Freshness.NEVER_DUE_MILLIS);
+            return new Acknowledged.Shard(published.shard(), published.id(), -1, 0, Freshness.NEVER_DUE_MILLIS, null);
         return new Acknowledged.Shard(
                 published.shard(),
                 published.id(),
                 maxSeqNo,
                 unpublished.getFirst().acknowledgedAt().ageMillis(),
-                unpublished.stream().mapToLong(Run::refreshMillis).min().orElseThrow());
+                unpublished.stream().mapToLong(Run::refreshMillis).min().orElseThrow(),
+                null);
     }
 }

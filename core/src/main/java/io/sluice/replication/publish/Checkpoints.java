@@ -76,7 +76,14 @@ final class Checkpoints {
         this.retention = new Retention(term, node.cleanupGraceMillis());
         this.objects = new ShardObjects(node, shard, term, retention, wanted);
         this.merges = new MergesAhead(
-                node, storage, objects, places, trackedCopies, () -> hasReplicas(node.assignment(shard)), wanted);
+                node,
+                shard,
+                storage,
+                objects,
+                places,
+                trackedCopies,
+                () -> hasReplicas(node.assignment(shard)),
+                wanted);
         if (base == null) return;
         places.inherit(base.files());
         places.keys().filter(key -> !Keys.isPack(key)).forEach(retention::onFound);
@@ -116,9 +123,21 @@ final class Checkpoints {
 
     /** Stores the commit point's new files at once if they are too large for a pack, where they would delay others. */
     void storeLargeFiles(CommitPoint commitPoint, StuckUpload stuck) {
+        if (commitPoint.imported() != null) storeImportedSegments(commitPoint);
         List<IndexFile> fresh = places.unplaced(commitPoint.files());
         if (IndexFile.totalLength(fresh) <= node.fullPackBytes()) return;
         places.add(objects.store(Priority.URGENT, stuck::watch, bundle -> bundle.addFiles(storage, fresh)), node.now());
+    }
+
+    /** An import may bring a whole shard. In one object, that would all stay until its last segment is merged away. */
+    private void storeImportedSegments(CommitPoint commitPoint) {
+        merges.awaitUploadsOf(commitPoint.files());
+        for (IndexFile file : places.unplaced(commitPoint.files())) {
+            if (node.bucket().isLarge(file.length()))
+                places.add(
+                        objects.store(Priority.CATCH_UP, bundle -> bundle.addFiles(storage, List.of(file))),
+                        node.now());
+        }
     }
 
     /** Adds the commit point's new files and its manifest to a bundle. No head may name it before that is stored. */
@@ -135,7 +154,8 @@ final class Checkpoints {
                 commitPoint.readerState(),
                 commitPoint.writerState(),
                 commitPoint.maxSeqNo(),
-                commitPoint.mappingVersion());
+                commitPoint.mappingVersion(),
+                commitPoint.imported());
         moved = false;
         return new Staged(manifest, bundle.addManifest(manifest, sliceStart), places.usesInheritedPack());
     }

@@ -2,9 +2,13 @@ package io.sluice.replication.publish;
 
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
+import io.sluice.format.MergeReceipt;
 import io.sluice.format.StoredFile;
+import io.sluice.id.ShardId;
 import io.sluice.replication.message.MergeReport;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.Changes;
+import io.sluice.runtime.Fibers;
 import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
@@ -42,6 +46,7 @@ final class MergesAhead {
     }
 
     private final NodeContext node;
+    private final ShardId shard;
     private final ShardStorage storage;
     private final ShardObjects objects;
     private final FilePlaces places;
@@ -49,10 +54,14 @@ final class MergesAhead {
     private final BooleanSupplier hasReplicas;
     private final BooleanSupplier wanted;
     private final List<Merge> pending = new ArrayList<>();
+    private final List<List<IndexFile>> uploading = new ArrayList<>();
+    private final Changes uploads;
+    private final RegionWait regionWait;
     private int inFlight;
 
     MergesAhead(
             NodeContext node,
+            ShardId shard,
             ShardStorage storage,
             ShardObjects objects,
             FilePlaces places,
@@ -66,6 +75,9 @@ final class MergesAhead {
         this.places = places;
         this.trackedCopies = trackedCopies;
         this.wanted = wanted;
+        this.shard = shard;
+        this.uploads = new Changes(node.fibers());
+        this.regionWait = new RegionWait(node, wanted);
     }
 
     /** A small merge rides in a pack, where it costs no request of its own. Any thread may call it. */
@@ -80,17 +92,40 @@ final class MergesAhead {
             Set<String> onceHealthy = new TreeSet<>(trackedCopies.healthyReplicas(node.name(), node.now()));
             Priority priority = node.bucket().mergePriority(IndexFile.totalLength(segment));
             while (true) {
-                Merge merge = new Merge(objects.store(priority, bundle -> bundle.addFiles(storage, segment)));
+                Merge merge = upload(segment, priority);
                 places.add(merge.files, node.now());
                 pending.add(merge);
                 String key = merge.files.getFirst().key();
-                if (awaitReplicas(merge, priority, onceHealthy) == MergeWait.Verdict.ADMIT) return;
+                long pendingSince = node.now();
+                if (awaitReplicas(merge, priority, onceHealthy) == MergeWait.Verdict.ADMIT) {
+                    if (node.host().isFollowed(shard)) {
+                        regionWait.await(key, IndexFile.totalLength(segment), pendingSince);
+                        objects.onFound(MergeReceipt.keyFor(key));
+                    }
+                    return;
+                }
                 LOG.warn("{} is found damaged, so it is stored again", key);
                 pending.remove(merge);
             }
         } finally {
             inFlight--;
         }
+    }
+
+    private Merge upload(List<IndexFile> segment, Priority priority) {
+        uploading.add(segment);
+        try {
+            return new Merge(objects.store(priority, bundle -> bundle.addFiles(storage, segment)));
+        } finally {
+            uploading.remove(segment);
+            uploads.announce();
+        }
+    }
+
+    /** An importer's leader may use a merge before it is admitted here. Its files are then not stored twice. */
+    void awaitUploadsOf(List<IndexFile> files) {
+        uploads.await(
+                () -> uploading.stream().noneMatch(segment -> files.contains(segment.getFirst())), Fibers.FOREVER);
     }
 
     /** The segment is in the index by now, or never will be, as when all its documents were deleted meanwhile. */
@@ -134,6 +169,7 @@ final class MergesAhead {
         String key = merge.files.getFirst().key();
         MergeWait wait = new MergeWait();
         while (wanted.getAsBoolean()) {
+            if (!pending.contains(merge)) return MergeWait.Verdict.ADMIT;
             onceHealthy.addAll(trackedCopies.healthyReplicas(node.name(), node.now()));
             Map<String, MergeReport> reports = new TreeMap<>();
             List<String> awaited =

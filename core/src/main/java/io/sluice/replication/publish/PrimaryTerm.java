@@ -18,6 +18,8 @@ import io.sluice.runtime.Trace;
 import io.sluice.shard.CommitPoint;
 import io.sluice.shard.DeposedException;
 import io.sluice.shard.Freshness;
+import io.sluice.shard.Imported;
+import io.sluice.shard.LeaderProof;
 import io.sluice.shard.Primary;
 import io.sluice.shard.ShardStorage;
 import io.sluice.snapshot.PinnedShard;
@@ -30,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +79,8 @@ public final class PrimaryTerm {
     private volatile BooleanSupplier busy = () -> false;
     private Runnable tellPrimaryOfCheckpoint = () -> {};
     private Runnable onActive = () -> {};
+    private Supplier<@Nullable LeaderProof> leaderProof = () -> null;
+    private volatile boolean hurried;
     private volatile boolean resting;
     private Layout.@Nullable Assignment reviewed;
     private long capturedAt;
@@ -121,6 +126,9 @@ public final class PrimaryTerm {
     public PinnedShard pin() {
         PublishWaiters.Settled settled = settle();
         try {
+            Imported imported = settled.manifest().imported();
+            if (imported != null && imported.blank())
+                throw new CancellationException("it has nothing from its leader yet");
             return checkpoints.storeOutsidePacks(settled.manifest(), Priority.MERGE);
         } finally {
             settled.files().release();
@@ -170,6 +178,7 @@ public final class PrimaryTerm {
     void run(Primary primary) {
         busy = primary::isBusy;
         tellPrimaryOfCheckpoint = primary::onPublishing;
+        leaderProof = primary::leaderProof;
         try {
             history.awaitOpen();
             capture(primary);
@@ -207,7 +216,8 @@ public final class PrimaryTerm {
         if (releaseAsked) return;
         boolean forced = rounds.begin();
         boolean departing = preparation.isPlanned();
-        boolean refresh = forced || node.now() >= due || writer.log().isPinnedBy(shard);
+        boolean refresh = forced || hurried || node.now() >= due || writer.log().isPinnedBy(shard);
+        if (refresh) hurried = false;
         boolean changed = hasChanged(primary);
         if (refresh && changed) {
             publishChanges(primary);
@@ -309,7 +319,21 @@ public final class PrimaryTerm {
     /** Null until its first checkpoint is published, before which it acknowledges no write. */
     Acknowledged.@Nullable Shard acknowledged() {
         Checkpoints.Staged published = checkpoints.published();
-        return published == null ? null : acknowledged.report(published.manifest());
+        return published == null
+                ? null
+                : acknowledged.report(published.manifest()).with(leaderProof.get());
+    }
+
+    /** Null until its first checkpoint is published. */
+    public @Nullable Manifest published() {
+        Checkpoints.Staged published = checkpoints.published();
+        return published == null ? null : published.manifest();
+    }
+
+    /** Any thread may call it. */
+    void publishSoon() {
+        hurried = true;
+        wake.raise();
     }
 
     private long refreshMillis() {

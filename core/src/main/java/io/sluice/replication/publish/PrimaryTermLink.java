@@ -60,6 +60,11 @@ record PrimaryTermLink(Fibers fibers, Writer writer, PrimaryTerm primaryTerm) im
     }
 
     @Override
+    public void publishSoon() {
+        primaryTerm.publishSoon();
+    }
+
+    @Override
     public void fail(Throwable cause) {
         primaryTerm.fail(cause);
     }

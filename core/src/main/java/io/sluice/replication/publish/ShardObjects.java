@@ -56,6 +56,11 @@ final class ShardObjects {
         }
     }
 
+    /** For one that somebody else may have stored under the shard. */
+    void onFound(String key) {
+        retention.onFound(key);
+    }
+
     Set<String> uploading() {
         return uploading;
     }

@@ -11,6 +11,7 @@ import io.sluice.format.BegunMark;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.Owner;
+import io.sluice.format.Pointer;
 import io.sluice.format.Stored;
 import io.sluice.id.ShardId;
 import io.sluice.load.Passes;
@@ -47,6 +48,9 @@ public final class Takeover {
     /** The new owner record, and the log records to replay on top of its base. */
     public record Won(Stored<Owner> owner, ShardLog log) {}
 
+    /** A shard's last checkpoint, if it has any, and the records after that. */
+    public record Remains(@Nullable Pointer checkpoint, ShardLog log) {}
+
     /** What the controller wants of this takeover. It is asked again before each step that cannot be undone. */
     public interface Order {
         /** Throws {@link CancellationException} if the order no longer stands against an owner of this term. */
@@ -66,6 +70,11 @@ public final class Takeover {
 
         /** False if the shard is taken only to end it. */
         boolean needsItsData();
+
+        /** The least term to claim. */
+        default long firstTerm() {
+            return 1;
+        }
 
         /** The latest term that this node has seen in the bucket meanwhile, or 0. */
         default long heardTerm() {
@@ -165,7 +174,8 @@ public final class Takeover {
             order.check(present == null ? 0 : present.value().term());
             if (present != null && present.value().isTombstone())
                 return new Won(present, recordsOf(shard, new Ending(Owner.Base.EMPTY)));
-            long term = present == null ? 1 : present.value().term() + 1;
+            long term = Math.max(
+                    order.firstTerm(), present == null ? 1 : present.value().term() + 1);
             Ending ending =
                     present == null ? new Ending(Owner.Base.EMPTY) : endTerm(shard, present.value(), order, headStart);
             headStart = null;
@@ -194,6 +204,19 @@ public final class Takeover {
         Owner tombstone =
                 new Owner(own.value().term() + 1, Owner.TOMBSTONE, own.value().base());
         requests.write(Keys.owner(shard), tombstone.encode(), own.unchanged());
+    }
+
+    /** Ends that owner's term and claims nothing. What remains has all of its writes, and perhaps those of later terms. */
+    public Remains depose(ShardId shard, Owner owner, Order order) {
+        Ending ending = endTerm(shard, owner, order, null);
+        if (ending == null) {
+            Owner successor =
+                    Objects.requireNonNull(Stored.owner(requests, shard)).value();
+            Owner.LogRange log = successor.base().log();
+            ending = new Ending(
+                    successor.base(), log == null ? SealedLog.EMPTY : survey(log, () -> stillOwns(shard, successor)));
+        }
+        return new Remains(ending.base().checkpoint(), recordsOf(shard, ending));
     }
 
     private record Ending(Owner.Base base, SealedLog log) {

@@ -257,15 +257,21 @@ public final class ShardFolder {
             if (!isWhole(file))
                 throw new NoSuchFileException(pathOf(file.name()).toString());
         }
-        for (IndexFile file : files) pin(file.name());
+        return pinAll(files.stream().map(IndexFile::name).toList());
+    }
+
+    /** The same for files that need not be here yet. */
+    public synchronized Runnable pinAll(List<String> names) throws IOException {
+        ensureOpen();
+        names.forEach(this::pin);
         AtomicBoolean released = new AtomicBoolean();
         return () -> {
-            if (!released.getAndSet(true)) unpinAll(files);
+            if (!released.getAndSet(true)) unpinAll(names);
         };
     }
 
-    private synchronized void unpinAll(List<IndexFile> files) {
-        for (IndexFile file : files) unpin(file.name());
+    private synchronized void unpinAll(List<String> names) {
+        names.forEach(this::unpin);
     }
 
     public synchronized void keepOnly(Set<String> names) {

@@ -172,7 +172,7 @@ final class GetEndpoints {
         if (request.flag("hidden_source", false) && !request.user().grants().maySeeHiddenFields())
             throw Refusals.hidden("[hidden_source]");
         for (GetRequest get : gets) get.confineTo(request.user().scope(), resolver.cached());
-        boolean realtime = gets.getFirst().isRealtime();
+        boolean realtime = gets.getFirst().isRealtime() && !dispatcher.areAllImported(gets);
         if (request.has("max_staleness")) {
             if (realtime) throw SluiceException.illegalArgument("[max_staleness] needs [realtime=false]");
             Formats.requireLevel(Formats.TAGGED_LEVEL, "[max_staleness] on a get");

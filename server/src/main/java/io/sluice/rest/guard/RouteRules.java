@@ -71,7 +71,7 @@ public final class RouteRules {
                 nodes.stats nodes.drain_progress cat.nodes cat.health cat.cluster_manager cat.master
                 snapshot.get snapshot.get_repository cat.snapshots
                 get_script get_search_pipeline get_index_template get_component_template get_template
-                ltr.get_featureset ltr.get_model ltr.list_featureset ltr.list_model""");
+                ltr.get_featureset ltr.get_model ltr.list_featureset ltr.list_model replication.status replication.rules""");
 
         cluster(ClusterPrivilege.ALL, """
                 cluster.put_settings cluster.put_feature_level cluster.reroute nodes.drain
@@ -81,7 +81,9 @@ public final class RouteRules {
                 delete_index_template delete_component_template delete_template
                 ltr.create_store ltr.delete_store ltr.put_featureset ltr.add_features ltr.create_model
                 ltr.delete_featureset ltr.delete_model
-                security.put_role security.get_role security.delete_role security.get_routes""");
+                security.put_role security.get_role security.delete_role security.get_routes
+                replication.start replication.pause replication.resume replication.promote
+                replication.add_rule replication.remove_rule""");
     }
 
     private RouteRules() {}

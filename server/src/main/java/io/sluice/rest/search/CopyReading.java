@@ -139,7 +139,7 @@ public final class CopyReading {
                     new IndexRef(index.name(), index.uuid(), index.mappingVersion(), null),
                     wanted.shard().number(),
                     refs.size(),
-                    presented.seqNo(wanted.shard()),
+                    index.seqNoIn(presented, wanted.shard().number()),
                     null,
                     wanted.ids()));
         }

@@ -29,6 +29,7 @@ record LookupDocuments(
     private static final long PATIENCE_MILLIS = 500;
 
     CompletableFuture<Optional<byte[]>> sourceOf(TermsLookup lookup) {
+        if (searches.resolver().isImported(lookup.index())) return search(lookup, inputs);
         CompletableFuture<Optional<byte[]>> get = searches.sources()
                 .get(
                         lookup.index(),

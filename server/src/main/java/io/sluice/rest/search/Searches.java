@@ -386,7 +386,7 @@ record Searches(
             List<String> routing,
             Preference preference,
             Token token) {
-        record Chosen(IndexRef index, ShardId id) {}
+        record Chosen(IndexRef index, ShardId id, long seqNo) {}
         List<Chosen> chosen = new ArrayList<>();
         for (IndexTarget target : targets) {
             IndexMetadata index = target.index();
@@ -396,14 +396,15 @@ record Searches(
             if (keys.isEmpty()) numbers.set(0, index.shards());
             for (String key : keys) numbers.set(Routing.shardOf(index, key));
             for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
-                if (preference.wants(number)) chosen.add(new Chosen(ref, index.shard(number)));
+                if (preference.wants(number))
+                    chosen.add(new Chosen(ref, index.shard(number), index.seqNoIn(token, number)));
             }
         }
         if (targets.size() > 1)
             chosen.sort(Comparator.comparingInt(shard -> shard.id().number()));
         List<ShardRef> shards = new ArrayList<>(chosen.size());
         for (Chosen shard : chosen)
-            shards.add(new ShardRef(shard.index(), shard.id().number(), shards.size(), token.seqNo(shard.id()), null));
+            shards.add(new ShardRef(shard.index(), shard.id().number(), shards.size(), shard.seqNo(), null));
         return shards;
     }
 }

@@ -107,6 +107,8 @@ public record Addressing(
     /** Why gets must look their name up again, or null. Since a switch, the index that an alias has left may be out of date. */
     public @Nullable SluiceException readRefusalBy(Catalog catalog, String indexUuid) {
         IndexMetadata index = catalog.byUuid(indexUuid);
+        if (index != null && index.region() != null && !index.region().leads())
+            return index.region().refusal(index.name());
         if (index == null || catalog.version() < catalogVersion) return null;
         for (Alias alias : aliases) {
             if (!index.aliases().has(alias.name())) return changed(alias.name());

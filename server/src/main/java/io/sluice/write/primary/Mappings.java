@@ -6,6 +6,7 @@ import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Region;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.CostlyRefusalException;
@@ -107,6 +108,13 @@ final class Mappings {
 
     SwitchHold switchHold(Scheduler scheduler) {
         return new SwitchHold(catalog, indexUuid, scheduler);
+    }
+
+    /** Whether another region may have taken the lead, as far as this node knows. */
+    boolean mayBeFenced() {
+        Catalog known = catalog.current();
+        IndexMetadata index = known.byUuid(indexUuid);
+        return (index != null && index.region() != null) || Region.isFollowed(known, indexUuid);
     }
 
     String indexUuid() {

@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** This node's primaries, and the door through which routers reach them. Thread-safe. */
@@ -57,6 +58,7 @@ public final class Primaries implements AutoCloseable {
     private final Queue<Parked> parked = new ConcurrentLinkedQueue<>();
     private volatile boolean closed;
     private volatile Consumer<ShardId> awaited = _ -> {};
+    private volatile ImportedShards imported = new ImportedShards(_ -> null);
     private volatile Feeder feeder = (_, _, _) -> CompletableFuture.completedFuture(new ShardReply.NotHere());
 
     /** Answers for the rebuilds that this node's primaries feed. */
@@ -93,6 +95,11 @@ public final class Primaries implements AutoCloseable {
     /** The listener is told of a shard whose takeover a request waits for. It must not block. */
     public void onAwaited(Consumer<ShardId> listener) {
         awaited = listener;
+    }
+
+    /** Gives the storage of a shard that is open on this node. */
+    public void countImportedIn(Function<ShardId, @Nullable LuceneStorage> storages) {
+        imported = new ImportedShards(storages);
     }
 
     public void feedWith(Feeder next) {
@@ -184,6 +191,8 @@ public final class Primaries implements AutoCloseable {
     }
 
     private CompletableFuture<ShardReply> handle(WriteEnvelope envelope, MemoryClaim claim) {
+        ShardReply instead = imported.answer(envelope, catalog.current());
+        if (instead != null) return CompletableFuture.completedFuture(instead);
         long arrivedMillis = scheduler.millis();
         return park(envelope)
                 .thenCompose(_ -> {

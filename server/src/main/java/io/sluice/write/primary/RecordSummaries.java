@@ -1,6 +1,7 @@
 package io.sluice.write.primary;
 
 import io.sluice.catalog.Definition;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.HistoryContext;
 import io.sluice.shard.WriteCounts;
 import java.util.List;
@@ -27,6 +28,11 @@ public final class RecordSummaries {
     public static long maxSeqNoOf(byte[] bytes) {
         List<Logged> written = LogRecord.parse(bytes).written();
         return written.isEmpty() ? -1 : written.getLast().document().revision().seqNo();
+    }
+
+    /** The number of the last record that the commit point holds. */
+    public static long lastRecordIn(CommitPoint commitPoint) {
+        return WriteLedger.lastRecordIn(commitPoint);
     }
 
     public static HistoryContext.MappingId idOf(Definition.Id definition) {

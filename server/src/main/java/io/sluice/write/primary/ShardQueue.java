@@ -126,9 +126,9 @@ final class ShardQueue {
     /** Under a hold the switch may have happened already, and the target have newer writes. */
     private CompletableFuture<ShardReply> read(WriteEnvelope envelope, ShardRequest.Reads reads, MemoryClaim memory) {
         return inTurn(envelope, () -> {
-            if (reads.addressing().aliases().isEmpty())
-                return primary.requests().read(reads.operations(), memory);
             Catalog catalog = mappings.forWrites();
+            if (reads.addressing().aliases().isEmpty() && !mappings.mayBeFenced())
+                return primary.requests().read(reads.operations(), memory);
             if (catalog == null) return mappings.refresh().thenCompose(_ -> read(envelope, reads, memory));
             CompletableFuture<Void> switched = primary.hold().endUnder(catalog);
             if (switched != null) return switched.thenCompose(_ -> read(envelope, reads, memory));

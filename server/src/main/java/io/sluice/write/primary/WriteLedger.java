@@ -35,12 +35,19 @@ final class WriteLedger {
         if (base == null) return;
         maxSeqNo = base.maxSeqNo();
         mappingVersion = base.mappingVersion();
-        Decoder in = new Decoder(base.writerState());
-        in.readFormat("writer state");
+        Decoder in = open(base);
         lastRecord = in.number();
         markers.readFrom(in, nowMillis);
         receipts.readFrom(in, nowMillis);
         tallies.readFrom(in, nowMillis);
+    }
+
+    static long lastRecordIn(CommitPoint commitPoint) {
+        return open(commitPoint).number();
+    }
+
+    private static Decoder open(CommitPoint commitPoint) {
+        return new Decoder(commitPoint.writerState()).readFormat("writer state");
     }
 
     byte[] writerState(long nowMillis) {

@@ -31,6 +31,8 @@ public final class FaultInjector {
     private volatile List<Active> rules = List.of();
     private CompletableFuture<Boolean> rulesReplaced = new CompletableFuture<>();
     private double share = 1;
+    private String farClients = "";
+    private long farLatencyMs;
 
     /** A cap of 0 means none. */
     public FaultInjector(LatencyModel latency, double requestsPerSecond, long seed, LongSupplier nanoClock) {
@@ -46,6 +48,12 @@ public final class FaultInjector {
                 .toList();
         rulesReplaced.complete(true);
         rulesReplaced = new CompletableFuture<>();
+    }
+
+    /** Those clients' requests take so much longer, whatever the rules are. */
+    public synchronized void setDistance(String clients, long latencyMs) {
+        farClients = clients;
+        farLatencyMs = latencyMs;
     }
 
     /** Sets the fraction of every cap that this process may use. */
@@ -76,7 +84,9 @@ public final class FaultInjector {
                         .flatMap(List::stream)
                         .collect(Collectors.toSet()),
                 write && selected.stream().anyMatch(active -> active.rule.hold()),
-                latency.draw(write, random).plusMillis(largest(selected, FaultRule::latencyMs)),
+                latency.draw(write, random)
+                        .plusMillis(largest(selected, FaultRule::latencyMs))
+                        .plusMillis(FaultRule.names(farClients, client) ? farLatencyMs : 0),
                 Duration.ofMillis(random.nextLong(lateWriteMs / 2, lateWriteMs + 1)),
                 random.nextDouble(),
                 Duration.ofMillis(largest(selected, FaultRule::listDelayMs)),

@@ -74,10 +74,15 @@ public record FaultRule(
     }
 
     boolean selects(String client, S3Operation operation, List<String> keys) {
-        return (clients == null || clients.contains(client))
+        return (clients == null || clients.stream().anyMatch(name -> names(name, client)))
                 && (methods == null || methods.contains(operation.method()))
                 && (operations == null || operations.contains(operation))
                 && (keyPattern == null || keys.stream().anyMatch(keyPattern.asPredicate()));
+    }
+
+    /** A name may end in a star, which stands for any rest. */
+    static boolean names(String name, String client) {
+        return name.endsWith("*") ? client.startsWith(name.substring(0, name.length() - 1)) : name.equals(client);
     }
 
     boolean selectsEverything() {

@@ -1,0 +1,198 @@
+package io.sluice.catalog;
+
+import io.sluice.error.SluiceException;
+import io.sluice.format.Pin;
+import io.sluice.id.ShardId;
+import io.sluice.id.Token;
+import io.sluice.schema.PlusOne;
+import io.sluice.schema.Tag;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An index's part in a pair of regions. One that has never followed nor been fenced has none.
+ *
+ * @param era of its shards' terms, as in {@link io.sluice.id.Eras}. A primary of an earlier era gives way to one of this
+ * @param leaderVersion of the leader's catalog from which its definition and aliases were last taken
+ * @param filling whether the leader's index is a rebuild's target before its switch
+ * @param reason why it is paused, or why its last promotion was given up
+ * @param promotion from {@link Role#OPENING} until it follows again
+ */
+public record Region(
+        @Tag(1) Role role,
+        @Tag(2) long era,
+        @Tag(3) Peer peer,
+        @Tag(4) long leaderVersion,
+        @Tag(5) boolean filling,
+        @Tag(6) String reason,
+        @Tag(7) @Nullable Promotion promotion) {
+    /** A follower's pin in the leader's catalog is held by this, the uuid of the leader's index, a slash and that of the follower's cluster. */
+    public static final String PIN_HOLDER = "follower/";
+
+    /** The order is stored. */
+    public enum Role {
+        FOLLOWING,
+        PAUSED,
+        /** It still follows, while the leader is fenced and its last writes arrive. */
+        FENCING,
+        /** It has stopped following, and takes writes once every shard has a primary of its era. */
+        OPENING,
+        LEADING,
+        /** The other region has taken the lead. This one keeps its documents as they are. */
+        FENCED
+    }
+
+    /**
+     * The index in the other region.
+     *
+     * @param era for a fenced index, that in which the other leads
+     */
+    public record Peer(
+            @Tag(1) String cluster,
+            @Tag(2) String uuid,
+            @Tag(3) String name,
+            @Tag(4) long era) {
+        public static Peer of(Catalog catalog, IndexMetadata index, long era) {
+            return new Peer(catalog.clusterUuid(), index.uuid(), index.name(), era);
+        }
+
+        public ShardId shard(int number) {
+            return new ShardId(uuid, number);
+        }
+    }
+
+    /**
+     * How the index came to lead.
+     *
+     * @param completeAtMillis it has every write that was acknowledged by then, by this region's wall clocks. 0 if unknown
+     * @param lastSeqNos each shard's last write from before, once it leads
+     * @param settled whether the other region is known to take no writes
+     */
+    public record Promotion(
+            @Tag(1) boolean forced,
+            @Tag(2) long completeAtMillis,
+            @Tag(3) List<@PlusOne Long> lastSeqNos,
+            @Tag(4) boolean settled) {
+        public Promotion endingAt(List<Long> seqNos) {
+            return new Promotion(forced, completeAtMillis, seqNos, settled);
+        }
+
+        public Promotion asSettled() {
+            return new Promotion(forced, completeAtMillis, lastSeqNos, true);
+        }
+    }
+
+    /** Whether another region follows an index of this catalog, or did so within a pin's lifetime. */
+    public static boolean isFollowed(Catalog catalog, String uuid) {
+        List<Pin> pins = catalog.extensions().pins();
+        return !pins.isEmpty() && pins.stream().anyMatch(pin -> pin.holder().startsWith(uuid, PIN_HOLDER.length()));
+    }
+
+    /** This cluster's index that is paired with the other region's of that uuid, or null. */
+    public static @Nullable IndexMetadata pairedWith(String peerUuid, Catalog catalog) {
+        return catalog.indices().values().stream()
+                .filter(index ->
+                        index.region() != null && index.region().peer().uuid().equals(peerUuid))
+                .findFirst()
+                .orElse(null);
+    }
+
+    public static boolean followsAnything(Catalog catalog) {
+        return !catalog.extensions().following().patterns().isEmpty()
+                || catalog.indices().values().stream()
+                        .anyMatch(index ->
+                                index.region() != null && index.region().follows());
+    }
+
+    /** Whether the token may be from the leader, and has not been through a search here. Its version is then of the leader's catalog. */
+    static boolean isLeaders(Token token, Catalog catalog) {
+        Set<String> unknown = new HashSet<>();
+        Set<String> covered = new HashSet<>();
+        for (ShardId shard : token.seqNos().keySet()) {
+            IndexMetadata own = catalog.byUuid(shard.indexUuid());
+            if (own == null) unknown.add(shard.indexUuid());
+            else if (own.region() != null) covered.add(own.region().peer().uuid());
+        }
+        return !covered.containsAll(unknown) && followsAnything(catalog);
+    }
+
+    public static Region following(Peer leader) {
+        return new Region(Role.FOLLOWING, leader.era() + 1, leader, 0, false, "", null);
+    }
+
+    /** An index that had no part before is given as null. */
+    public static Region fenced(@Nullable Region before, Peer successor) {
+        return new Region(Role.FENCED, before == null ? 0 : before.era, successor, 0, false, "", null);
+    }
+
+    /** Whether its shards have importers in place of primaries. */
+    public boolean imports() {
+        return role == Role.FOLLOWING || role == Role.PAUSED || role == Role.FENCING;
+    }
+
+    /** Whether it reads the leader's bucket now. */
+    public boolean follows() {
+        return role == Role.FOLLOWING || role == Role.FENCING;
+    }
+
+    /** Whether it takes writes, or is about to. */
+    public boolean leads() {
+        return role == Role.OPENING || role == Role.LEADING;
+    }
+
+    /** Two promotions that know nothing of each other still get different eras, as model/region-promote.pml checks. */
+    public long nextEra() {
+        return Math.max(era, peer.era()) + 1;
+    }
+
+    public Region as(Role next, String why) {
+        return new Region(next, era, peer, leaderVersion, filling, why, promotion);
+    }
+
+    public Region mirroring(long version, boolean isFilling) {
+        return new Region(role, era, peer, version, isFilling, reason, promotion);
+    }
+
+    public Region opening(Promotion begun) {
+        return new Region(Role.OPENING, nextEra(), peer, leaderVersion, false, "", begun);
+    }
+
+    public Region leading(Promotion ended) {
+        return new Region(Role.LEADING, era, peer, leaderVersion, false, "", ended);
+    }
+
+    /** Why the index takes no writes and no changes, or null if it does. */
+    public @Nullable SluiceException refusal(String index) {
+        String why = switch (role) {
+            case LEADING -> null;
+            case FOLLOWING, PAUSED -> "follows [" + peer.name() + "] in another region. Send this to the leader";
+            case FENCING, OPENING -> "is being promoted, and takes writes in a moment";
+            case FENCED -> "is fenced, since [" + peer.name() + "] in another region was promoted. Send this there";
+        };
+        return why == null ? null : new SluiceException(403, "cluster_block_exception", "index [" + index + "] " + why);
+    }
+
+    /**
+     * Throws a 403 if a change touches what an index has from its leader. Whatever may do that changes the index's region too. Its number of
+     * replicas is its own, and the result has the definition that it had.
+     */
+    static Catalog guard(Catalog before, Catalog after) {
+        List<IndexMetadata> kept = new ArrayList<>();
+        for (IndexMetadata index : after.indices().values()) {
+            Region region = index.region();
+            IndexMetadata old = region == null ? null : before.byUuid(index.uuid());
+            if (region == null || old == null || !region.equals(old.region())) continue;
+            SluiceException refusal = region.refusal(index.name());
+            if (refusal == null) continue;
+            boolean redefined = !index.definition().equals(old.definition());
+            if (!index.aliases().equals(old.aliases())
+                    || (after.rebuildFrom(index.uuid()) != null && before.rebuildFrom(index.uuid()) == null)
+                    || (redefined && !index.definition().saysTheSameAs(old.definition()))) throw refusal;
+            if (redefined) kept.add(index.with(old.definition()));
+        }
+        return after.withAll(kept);
+    }
+}

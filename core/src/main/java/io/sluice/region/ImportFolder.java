@@ -1,0 +1,119 @@
+package io.sluice.region;
+
+import io.sluice.id.CheckpointId;
+import io.sluice.runtime.Fibers;
+import io.sluice.shard.CommitPoint;
+import io.sluice.shard.IndexFile;
+import io.sluice.shard.PrimaryLink;
+import io.sluice.shard.ShardStorage;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The storage of a copy that follows the leader's bucket. Its files go into the folder of this node's own copy of the shard, which would
+ * delete them as unknown, so they are held. It opens no reader, and passes checkpoints and merges on to the importer. Thread-safe.
+ */
+final class ImportFolder implements ShardStorage {
+    /** It is called on a worker thread, and the files are held until it returns. */
+    interface Listener {
+        void onCheckpoint(CheckpointId id, CommitPoint commitPoint) throws IOException;
+    }
+
+    private record Merge(List<IndexFile> segment, CompletableFuture<Void> admitted) {}
+
+    private final Fibers fibers;
+    private final ShardStorage own;
+    private final PrimaryLink link;
+    private final Listener listener;
+    private final Map<String, Runnable> held = new HashMap<>();
+
+    /** By the name of the first file. */
+    private final Map<String, Merge> merges = new ConcurrentSkipListMap<>();
+
+    ImportFolder(Fibers fibers, ShardStorage own, PrimaryLink link, Listener listener) {
+        this.fibers = fibers;
+        this.own = own;
+        this.link = link;
+        this.listener = listener;
+    }
+
+    /** Whether this region's replicas have the merged segment that begins with that file. */
+    boolean hasAdmitted(IndexFile first) {
+        Merge merge = merges.get(first.name());
+        return merge != null && merge.admitted().isDone();
+    }
+
+    @Override
+    public boolean has(IndexFile file) throws IOException {
+        hold(file);
+        return own.has(file);
+    }
+
+    @Override
+    public Download download(IndexFile file, int stripes) throws IOException {
+        hold(file);
+        return own.download(file, stripes);
+    }
+
+    private synchronized void hold(IndexFile file) throws IOException {
+        if (!held.containsKey(file.name())) held.put(file.name(), own.hold(List.of(file.name())));
+    }
+
+    @Override
+    public InputStream read(IndexFile file, long offset, long length) throws IOException {
+        return own.read(file, offset, length);
+    }
+
+    /** The leader's merge becomes one of this shard, which is sent ahead like any other. */
+    @Override
+    public void warm(List<IndexFile> segment) throws IOException {
+        if (merges.containsKey(segment.getFirst().name())) return;
+        Runnable release = own.hold(segment.stream().map(IndexFile::name).toList());
+        CompletableFuture<Void> admitted = link.admitMerge(segment);
+        merges.put(segment.getFirst().name(), new Merge(segment, admitted));
+        var _ = admitted.whenComplete((_, _) -> fibers.offload(release));
+    }
+
+    @Override
+    public void serve(CheckpointId id, CommitPoint commitPoint) throws IOException {
+        listener.onCheckpoint(id, commitPoint);
+    }
+
+    @Override
+    public synchronized void keepOnly(Set<String> fileNames) {
+        for (String name : List.copyOf(held.keySet())) {
+            if (fileNames.contains(name)) continue;
+            Objects.requireNonNull(held.remove(name)).run();
+            Merge over = merges.remove(name);
+            if (over != null) over.admitted().whenComplete((_, _) -> link.onMergeEnded(over.segment()));
+        }
+    }
+
+    @Override
+    public long bytesChecked() {
+        return own.bytesChecked();
+    }
+
+    @Override
+    public @Nullable Runnable claimRoom(long bytes) {
+        return own.claimRoom(bytes);
+    }
+
+    @Override
+    public CheckpointId oldestInUse() {
+        return CheckpointId.NONE;
+    }
+
+    @Override
+    public void close() {
+        keepOnly(Set.of());
+    }
+}

@@ -1,0 +1,165 @@
+package io.sluice.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Attachment;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.Region;
+import io.sluice.json.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code -Dsim.first=S -Dsim.count=N} runs N schedules from seed S, on all cores. */
+final class RegionSimulationTest {
+    private static final long COUNT = Long.getLong("sim.count", 6);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void aSwitchThereAndBackLosesNothingUnderFaults() {
+        underFaults(sim -> {
+            sim.promote(sim.west, false);
+            sim.runFor(5_000);
+            sim.follow(sim.east, false);
+            sim.beginFaults();
+            sim.runFor(5_000);
+            sim.promote(sim.east, false);
+            sim.follow(sim.west, false);
+        });
+    }
+
+    @Test
+    void aForcedPromotionKeepsAPrefixAndTheOldLeaderFollowsIt() {
+        underFaults(sim -> {
+            sim.west.cutLink(sim.world.pick(List.of(0L, 20_000L)));
+            sim.runFor(sim.world.random().nextLong(3_000));
+            sim.promote(sim.west, true);
+            sim.runFor(8_000);
+            sim.heal();
+            sim.await("the fence", () -> sim.east.role() == Region.Role.FENCED);
+            assertThat(sim.start(sim.east, false).state()).isNotEqualTo(Future.State.SUCCESS);
+            assertThat(sim.east.role()).isEqualTo(Region.Role.FENCED);
+            sim.follow(sim.east, true);
+        });
+    }
+
+    private void underFaults(Consumer<RegionSimulation> story) {
+        Seeds.of(COUNT).forEach(seed -> {
+            try (RegionSimulation sim =
+                    new RegionSimulation(seed, directory.resolve("" + seed), seed % 3 == 0 ? 4_000 : 1_000)) {
+                sim.runFor(3_000);
+                sim.follow(sim.west, false);
+                sim.await("the first load", () -> sim.anyAnswers(sim.west));
+                sim.beginFaults();
+                sim.runFor(20_000);
+                story.accept(sim);
+                sim.settle();
+                assertThat(sim.history.answersChecked).isGreaterThan(10);
+            } catch (AssertionError | RuntimeException | IOException e) {
+                throw new AssertionError("replay with -Dsim.count=1 -Dsim.first=" + seed + ": " + e, e);
+            }
+        });
+    }
+
+    @Test
+    void aPlannedSwitchNeedsNoneOfTheLeadersNodesAndTakesTheirLog() throws IOException {
+        try (RegionSimulation sim = following(-1)) {
+            sim.east.nodes.forEach(node -> node.fibers().pause(25_000, false));
+            assertThat(sim.promote(sim.west, false)).isLessThan(10_000);
+            sim.runFor(30_000);
+            assertThat(sim.anyAnswers(sim.east)).isFalse();
+            sim.follow(sim.east, false);
+            sim.settle();
+        }
+    }
+
+    @Test
+    void aForcedPromotionKeepsWritesThatNoCheckpointHas() throws IOException {
+        try (RegionSimulation sim = following(-1)) {
+            long cutAt = sim.world.now();
+            sim.west.cutLink(60_000);
+            sim.runFor(5_000);
+            assertThat(sim.ask(
+                            sim.west, run -> run.regions.promote(SimRegion.INDEX, false, RegionSimulation.terms(run))))
+                    .isCompletedExceptionally();
+            assertThat(sim.west.role()).isEqualTo(Region.Role.FOLLOWING);
+            assertThat(sim.promote(sim.west, true)).isLessThan(5_000);
+            assertThat(sim.west
+                            .stored()
+                            .indices()
+                            .get(SimRegion.INDEX)
+                            .region()
+                            .promotion()
+                            .completeAtMillis())
+                    .isBetween(cutAt - 1_500, cutAt);
+        }
+    }
+
+    @Test
+    void aFollowerThatIsAwayRefusesAndLeavesNoPinAndThenCatchesUp() throws IOException {
+        try (RegionSimulation sim = following(1_000)) {
+            assertThat(sim.east.stored().extensions().pins()).hasSize(1);
+            sim.west.cutLink(100_000);
+            sim.runFor(11_000);
+            assertThat(sim.anyAnswers(sim.west)).isFalse();
+            sim.runFor(60_000);
+            assertThat(sim.east.stored().extensions().pins()).isEmpty();
+            sim.settle();
+            sim.ask(sim.west, run -> run.regions.pause(SimRegion.INDEX, RegionSimulation.terms(run)))
+                    .join();
+            sim.runFor(11_000);
+            assertThat(sim.anyAnswers(sim.west)).isFalse();
+            sim.ask(sim.west, run -> run.regions.resume(SimRegion.INDEX, RegionSimulation.terms(run)))
+                    .join();
+            sim.settle();
+            sim.runFor(60_000);
+            for (SimRegion region : List.of(sim.east, sim.west))
+                assertThat(region.keys("/packs/")).as(region.name).isEmpty();
+        }
+    }
+
+    @Test
+    void aPatternFollowsNewIndicesAndTheirAliasesAndNobodyElseChangesThem() throws IOException {
+        try (RegionSimulation sim = following(1_000)) {
+            sim.ask(sim.west, run -> run.regions.addPattern("all", "it*", RegionSimulation.terms(run)))
+                    .join();
+            ObjectNode alias = Json.object().set("shop", Json.object());
+            sim.ask(
+                            sim.east,
+                            run -> run.catalog.update(catalog -> catalog.with(
+                                            CatalogClients.index("items2", 1, 1_000, "{}")
+                                                    .withAliases(alias))
+                                    .with(CatalogClients.index("other", 1, 1_000, "{}"))
+                                    .with(catalog.scripts().with("boost", "1"))
+                                    .with(catalog.extensions()
+                                            .attaching(List.of(Attachment.of("model", "m", new byte[] {7}))))))
+                    .join();
+            sim.runFor(4_000);
+            Catalog followed = sim.west.stored();
+            assertThat(followed.indices()).containsOnlyKeys("items", "items2");
+            assertThat(followed.byAlias("shop")).hasSize(1);
+            assertThat(followed.scripts().source("boost")).isEqualTo("1");
+            assertThat(followed.extensions().attachment("model", "m")).isNotNull();
+            assertThat(sim.ask(
+                            sim.west,
+                            run -> run.catalog.update(catalog ->
+                                    catalog.with(catalog.indices().get("items").withAliases(alias)))))
+                    .isCompletedExceptionally();
+        }
+    }
+
+    private RegionSimulation following(long refreshMillis) {
+        RegionSimulation sim = new RegionSimulation(1, directory, refreshMillis);
+        sim.follow(sim.west, false);
+        sim.await("the first load", () -> sim.anyAnswers(sim.west));
+        sim.runFor(8_000);
+        return sim;
+    }
+}
