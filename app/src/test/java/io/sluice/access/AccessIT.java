@@ -183,6 +183,9 @@ class AccessIT {
             POST /a-items/_search         | {'query':{'more_like_this':{'like':[{'_index':'X','_id':'1'}]}}}
             POST /a-items/_search         | {'query':{'more_like_this':{'like':'red','unlike':[{'_index':'X','_id':'1'}]}}}
             POST /a-items/_search         | {'indices_boost':[{'X':2}]}
+            POST /a-items/_search/template | {'source':{'query':{'terms':{'tag':{'index':'{{i}}','id':'1','path':'tag'}}}},'params':{'i':'X'}}
+            POST /a-items/_msearch/template | {'index':'X'};{'source':{}};
+            POST /a-items/_rank_eval      | {'metric':{'dcg':{}},'requests':[{'id':'q','ratings':[],'request':{'query':{'terms':{'tag':{'index':'X','id':'1','path':'tag'}}}}}]}
             POST /a-items/_count          | {'query':{'terms':{'tag':{'index':'X','id':'1','path':'tag'}}}}
             POST /a-items/_explain/1      | {'query':{'terms':{'tag':{'index':'X','id':'1','path':'tag'}}}}
             POST /a-items/_validate/query | {'query':{'terms':{'tag':{'index':'X','id':'1','path':'tag'}}}}

@@ -4,12 +4,28 @@ import static io.sluice.compare.Dice.json;
 import static io.sluice.mapping.SchemaTest.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.Json;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AnalyzeRequestTest {
+    @Test
+    void explainShowsWhatEachStepMakes() {
+        JsonNode detail = AnalyzeRequest.answer(null, json("""
+                {'text': '<b>The</b> Cats', 'explain': true, 'attributes': ['keyword'], 'char_filter': ['html_strip'],
+                 'tokenizer': 'standard', 'filter': ['lowercase', {'type': 'stop'}, 'porter_stem']}""")).get("detail");
+        assertThat(detail.at("/charfilters/0/filtered_text/0").asText()).isEqualTo("The Cats");
+        assertThat(detail.findValuesAsText("name"))
+                .containsExactly("html_strip", "standard", "lowercase", "__anonymous__stop", "porter_stem");
+        assertThat(detail.findValuesAsText("token")).containsExactly("The", "Cats", "the", "cats", "cats", "cat");
+        assertThat(detail.at("/tokenfilters/2/tokens/0").fieldNames())
+                .toIterable()
+                .containsExactly("token", "start_offset", "end_offset", "type", "position", "keyword");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {'text': ['The Shoes', 'x']}                                                              | the@0 shoes@1 x@2

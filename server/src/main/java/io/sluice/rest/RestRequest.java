@@ -53,7 +53,7 @@ public record RestRequest(
         this(method, params, body, MemoryClaim.uncounted(), User.ANYONE, Arrival.prompt(), Caller.NONE);
     }
 
-    RestRequest withBody(byte[] other) {
+    public RestRequest withBody(byte[] other) {
         return new RestRequest(method, params, other, memory, user, arrival, caller, audit);
     }
 

@@ -29,6 +29,7 @@ import io.sluice.search.serve.CallAccounting;
 import io.sluice.search.serve.LocalSearcher;
 import io.sluice.search.serve.PartialCopies;
 import io.sluice.search.serve.SearchThreads;
+import io.sluice.search.serve.TemplateCache;
 import io.sluice.search.view.FixedViews;
 import io.sluice.search.view.OrphanedLeases;
 import io.sluice.transport.Transport;
@@ -61,6 +62,7 @@ public final class SearchService implements AutoCloseable {
 
     private final CallAccounting accounting;
     private final SearchBodies bodies;
+    private final TemplateCache templates;
     private final LocalSearcher local;
     private final CallReceiver callReceiver;
     private final Peers peers;
@@ -80,6 +82,7 @@ public final class SearchService implements AutoCloseable {
         this.threads = new SearchThreads(Runtime.getRuntime().availableProcessors(), budget);
         this.load = new LoadMeter(threads.queue(), System::nanoTime);
         this.bodies = new SearchBodies(memory);
+        this.templates = new TemplateCache(catalog, memory);
         this.accounting = new CallAccounting(load, new SearchCounts(), new CostRanking());
         this.local = new LocalSearcher(copies, catalog, schemas, threads, accounting, memory, meters);
         this.callReceiver =
@@ -163,6 +166,10 @@ public final class SearchService implements AutoCloseable {
 
     public SearchBodies bodies() {
         return bodies;
+    }
+
+    public TemplateCache templates() {
+        return templates;
     }
 
     public Schemas schemas() {

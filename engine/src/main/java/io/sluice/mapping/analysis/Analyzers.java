@@ -189,7 +189,16 @@ public final class Analyzers {
             boolean wholeWords = tokenizer != null && filter.traits().contains(Trait.METERED);
             chain = chain.then(wholeWords ? filter.forWholeWords() : filter);
         }
-        return chain.toAnalyzer();
+        return chain.toAnalyzer(new Stages.Names(
+                charFilters.stream().map(Analyzers::nameOf).toList(),
+                tokenizer == null ? "keyword" : nameOf(tokenizer),
+                filters.stream().map(Analyzers::nameOf).toList()));
+    }
+
+    private static String nameOf(JsonNode step) {
+        return step.isTextual()
+                ? step.asText()
+                : "__anonymous__" + step.path("type").asText();
     }
 
     private Analyzer analyzer(String name, JsonOptions options) {

@@ -131,17 +131,27 @@ record Chain(
     }
 
     Analyzer toAnalyzer() {
-        return new Built(true);
+        return new Built(true, null);
+    }
+
+    Analyzer toAnalyzer(Stages.Names names) {
+        return new Built(true, names);
     }
 
     final class Built extends Analyzer {
         private final boolean metered;
+        private final Stages.@Nullable Names names;
 
         /** Made at its first use. Threads that race make one each. */
         private volatile @Nullable Analyzer untangled;
 
-        private Built(boolean metered) {
+        private Built(boolean metered, Stages.@Nullable Names names) {
             this.metered = metered;
+            this.names = names;
+        }
+
+        Stages.@Nullable Names names() {
+            return names;
         }
 
         boolean has(Trait trait) {
@@ -160,7 +170,7 @@ record Chain(
         }
 
         Analyzer unmetered() {
-            return new Built(false);
+            return new Built(false, names);
         }
 
         @Override

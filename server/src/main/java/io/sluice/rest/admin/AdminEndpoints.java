@@ -95,7 +95,7 @@ public final class AdminEndpoints {
                                         new AwaitedTargets(jobs, editor))
                                 .routes(),
                         new AnalyzeEndpoint(resolver, schemas).routes(),
-                        new ScriptEndpoints(resolver, editor).routes(),
+                        new ScriptEndpoints(catalogs, resolver, editor).routes(),
                         new RankingEndpoints(catalogs, resolver, editor, schemas).routes(),
                         new SynonymEndpoints(
                                         catalogs,

@@ -44,7 +44,7 @@ public final class RouteRules {
         indices(Names.SINGLE, "indices.analyze indices.history", VIEW_INDEX_METADATA);
 
         indices(Names.NARROWED, """
-                search count msearch validate_query mget mtermvectors
+                search count msearch validate_query mget mtermvectors search_template msearch_template rank_eval
                 scroll clear_scroll create_pit delete_pit delete_all_pits get_all_pits""", READ);
         indices(Names.SINGLE, "get get_source explain termvectors", READ);
 
@@ -70,7 +70,8 @@ public final class RouteRules {
                 metrics status.page cluster.status cluster.get_settings cluster.get_feature_level
                 nodes.stats nodes.drain_progress cat.nodes cat.health cat.cluster_manager cat.master
                 snapshot.get snapshot.get_repository cat.snapshots
-                get_script get_search_pipeline get_index_template get_component_template get_template
+                get_script render_search_template get_search_pipeline get_index_template get_component_template get_template
+                synonyms.get_synonym synonyms.get_synonym_rule synonyms.get_synonyms_sets
                 ltr.get_featureset ltr.get_model ltr.list_featureset ltr.list_model replication.status replication.rules""");
 
         cluster(ClusterPrivilege.ALL, """
@@ -81,6 +82,7 @@ public final class RouteRules {
                 delete_index_template delete_component_template delete_template
                 ltr.create_store ltr.delete_store ltr.put_featureset ltr.add_features ltr.create_model
                 ltr.delete_featureset ltr.delete_model
+                synonyms.put_synonym synonyms.delete_synonym synonyms.put_synonym_rule synonyms.delete_synonym_rule
                 security.put_role security.get_role security.delete_role security.get_routes
                 replication.start replication.pause replication.resume replication.promote
                 replication.add_rule replication.remove_rule""");

@@ -58,11 +58,18 @@ final class MultiSearch {
                 .toList();
     }
 
-    static CompletableFuture<RestResponse> run(Searches searches, RestRequest request) {
+    static CompletableFuture<RestResponse> run(
+            RestRequest request, Supplier<List<CompletableFuture<RetriedSearch>>> searches) {
+        return run(request, request.integer("max_concurrent_searches", MAX_AT_ONCE), searches);
+    }
+
+    /** @param searches parses them, which counts in {@code took} */
+    static CompletableFuture<RestResponse> run(
+            RestRequest request, int wantedAtOnce, Supplier<List<CompletableFuture<RetriedSearch>>> searches) {
         Moment started = Moment.now(Clock.SYSTEM);
-        int atOnce = Math.min(MAX_AT_ONCE, request.integer("max_concurrent_searches", MAX_AT_ONCE));
+        int atOnce = Math.min(MAX_AT_ONCE, wantedAtOnce);
         if (atOnce < 1) throw SluiceException.illegalArgument("[max_concurrent_searches] must be positive");
-        List<Item> items = MultiSearchLines.parse(searches, request).stream()
+        List<Item> items = searches.get().stream()
                 .map(search -> new Item(search, () -> Cancellable.then(search, RetriedSearch::answer)))
                 .toList();
         return new MultiSearch(items, atOnce, started, request.memory()).run();

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Reads the body of an {@code _msearch}. A malformed line or an unknown key fails the whole request, and a bad value only its search. */
@@ -25,7 +26,9 @@ final class MultiSearchLines {
 
     private MultiSearchLines() {}
 
-    static List<CompletableFuture<RetriedSearch>> parse(Searches searches, RestRequest request) {
+    /** @param search is given each pair of lines as a request of its own */
+    static List<CompletableFuture<RetriedSearch>> parse(
+            RestRequest request, Function<RestRequest, CompletableFuture<RetriedSearch>> search) {
         SearchBody.requireSmall(request.requiredBody());
         Deque<String> lines = new String(request.body(), StandardCharsets.UTF_8)
                 .lines()
@@ -40,21 +43,21 @@ final class MultiSearchLines {
                 throw SluiceException.illegalArgument("the last header of the msearch has no body after it");
             if (items.size() == MAX_SEARCHES)
                 throw SluiceException.illegalArgument("an msearch may hold at most " + MAX_SEARCHES + " searches");
-            SearchParameters parameters = new SearchParameters(new RestRequest(
+            items.add(search.apply(new RestRequest(
                     request.method(),
                     withHeader(request, header),
                     lines.remove().getBytes(StandardCharsets.UTF_8),
                     request.memory(),
                     request.user(),
                     request.arrival(),
-                    request.caller()));
-            items.add(search(searches, parameters));
+                    request.caller())));
         }
         if (items.isEmpty()) throw SluiceException.invalid("no requests added");
         return items;
     }
 
-    private static CompletableFuture<RetriedSearch> search(Searches searches, SearchParameters parameters) {
+    static CompletableFuture<RetriedSearch> search(Searches searches, RestRequest request) {
+        SearchParameters parameters = new SearchParameters(request);
         if (!searches.hasRoomFor(parameters.request())) return CompletableFuture.failedFuture(Admission.refusal());
         SearchBody body;
         try {

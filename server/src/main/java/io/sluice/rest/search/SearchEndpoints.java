@@ -1,7 +1,9 @@
 package io.sluice.rest.search;
 
+import io.sluice.capacity.Cancellable;
 import io.sluice.id.ShardId;
 import io.sluice.indices.IndexResolver;
+import io.sluice.json.Json;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
@@ -54,16 +56,13 @@ public final class SearchEndpoints {
 
     public List<Route> routes() {
         List<Route> routes = new ArrayList<>(fixedViews.routes());
-        routes.add(Route.named("search", Role.READ)
-                .on("GET POST", "/_search", "/{index}/_search")
-                .params(SearchParameters.PER_SEARCH)
-                .params(SearchParameters.PER_REQUEST)
-                .params(SearchParameters.TURNED_OFF)
-                .params(BodyParameters.ALL)
-                .params("scroll")
+        routes.add(searchRoute("search", "/_search").to(this::search));
+        routes.add(searchRoute("search_template", "/_search/template")
+                .to(request -> Cancellable.then(new Templates(searches).expand(request), this::search)));
+        routes.add(Route.named("render_search_template", Role.READ)
+                .on("GET POST", "/_render/template", "/_render/template/{id}")
                 .body()
-                .shedUnless(searches::hasRoomFor)
-                .to(this::search));
+                .to(this::render));
         routes.add(Route.named("count", Role.READ)
                 .on("GET POST", "/_count", "/{index}/_count")
                 .params(SearchParameters.PER_SEARCH)
@@ -74,20 +73,59 @@ public final class SearchEndpoints {
                 .body()
                 .shedUnless(searches::hasRoomFor)
                 .to(this::count));
-        routes.add(Route.named("msearch", Role.READ)
-                .on("GET POST", "/_msearch", "/{index}/_msearch")
+        routes.add(multiSearchRoute("msearch", "/_msearch")
+                .to(request -> MultiSearch.run(
+                        request,
+                        () -> MultiSearchLines.parse(request, line -> MultiSearchLines.search(searches, line)))));
+        routes.add(multiSearchRoute("msearch_template", "/_msearch/template").to(this::multiSearchTemplate));
+        routes.add(new RankEvalEndpoint(searches).route());
+        routes.addAll(new QueryEndpoints(searches).routes());
+        routes.addAll(new TermVectorEndpoints(searches).routes());
+        routes.add(new FieldCapsEndpoint(searches.resolver(), searches.service().schemas()).route());
+        return routes;
+    }
+
+    private Route.Builder searchRoute(String name, String path) {
+        return Route.named(name, Role.READ)
+                .on("GET POST", path, "/{index}" + path)
+                .params(SearchParameters.PER_SEARCH)
+                .params(SearchParameters.PER_REQUEST)
+                .params(SearchParameters.TURNED_OFF)
+                .params(BodyParameters.ALL)
+                .params("scroll")
+                .body()
+                .shedUnless(searches::hasRoomFor);
+    }
+
+    private static Route.Builder multiSearchRoute(String name, String path) {
+        return Route.named(name, Role.READ)
+                .on("GET POST", path, "/{index}" + path)
                 .params(SearchParameters.PER_SEARCH)
                 .params(SearchParameters.PER_REQUEST)
                 .params("max_concurrent_searches")
                 .body()
                 .failsByItem()
                 // Only its body says what it searches.
-                .shedUnless(_ -> true)
-                .to(request -> MultiSearch.run(searches, request)));
-        routes.addAll(new QueryEndpoints(searches).routes());
-        routes.addAll(new TermVectorEndpoints(searches).routes());
-        routes.add(new FieldCapsEndpoint(searches.resolver(), searches.service().schemas()).route());
-        return routes;
+                .shedUnless(_ -> true);
+    }
+
+    private CompletableFuture<RestResponse> render(RestRequest request) {
+        RestRequest whole = request.body().length == 0 ? request.withBody(Json.toBytes(Json.object())) : request;
+        return new Templates(searches)
+                .expand(whole)
+                .thenApply(search -> RestResponse.ok(Json.object().set("template_output", search.json())));
+    }
+
+    /** Whatever is wrong with a template fails only its search. */
+    private CompletableFuture<RestResponse> multiSearchTemplate(RestRequest request) {
+        Templates templates = new Templates(searches);
+        return MultiSearch.run(
+                request,
+                () -> MultiSearchLines.parse(
+                        request,
+                        line -> CompletableFuture.completedFuture(line)
+                                .thenCompose(templates::expand)
+                                .thenCompose(search -> MultiSearchLines.search(searches, search))));
     }
 
     private CompletableFuture<RestResponse> search(RestRequest request) {

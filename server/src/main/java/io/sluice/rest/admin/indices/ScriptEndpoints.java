@@ -2,6 +2,10 @@ package io.sluice.rest.admin.indices;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Attachment;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.StoredScripts;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexResolver;
 import io.sluice.indices.metadata.CatalogEditor;
@@ -12,12 +16,13 @@ import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.script.Purpose;
 import io.sluice.script.Script;
+import io.sluice.search.template.SearchTemplate;
 import io.sluice.security.Role;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** {@code _scripts/{id}}. */
+/** {@code _scripts/{id}}. Scripts and search templates share their ids. */
 public final class ScriptEndpoints {
     private static final int MAX_ID_LENGTH = 512;
 
@@ -38,10 +43,12 @@ public final class ScriptEndpoints {
             "aggs",
             Purpose.AGGREGATION);
 
+    private final CatalogService catalogs;
     private final IndexResolver resolver;
     private final CatalogEditor editor;
 
-    public ScriptEndpoints(IndexResolver resolver, CatalogEditor editor) {
+    public ScriptEndpoints(CatalogService catalogs, IndexResolver resolver, CatalogEditor editor) {
+        this.catalogs = catalogs;
         this.resolver = resolver;
         this.editor = editor;
     }
@@ -74,6 +81,7 @@ public final class ScriptEndpoints {
         if (!given.has("lang")) throw SluiceException.illegalArgument("must specify lang for stored script");
         if (given.has("params"))
             throw SluiceException.illegalArgument("a stored script has no [params]; send them with each use");
+        if (given.path("lang").asText().equals(SearchTemplate.LANGUAGE)) return putTemplate(id, given, request);
         Script script = Script.parse(given);
         String context = request.param("context");
         Purpose purpose = context == null ? null : CONTEXTS.get(context);
@@ -86,22 +94,64 @@ public final class ScriptEndpoints {
                 .thenCompose(_ -> ChangeRequests.edit(
                         editor,
                         request,
-                        catalog -> catalog.with(catalog.scripts().with(id, script.source()))));
+                        catalog -> withoutTemplate(catalog, id)
+                                .with(catalog.scripts().with(id, script.source()))));
+    }
+
+    private CompletableFuture<RestResponse> putTemplate(String id, JsonNode given, RestRequest request) {
+        request.onlyDefault("context", "template");
+        JsonOptions script = new JsonOptions(given, "a stored template", SluiceException::illegalArgument);
+        JsonNode source = script.require("source");
+        script.get("lang");
+        JsonNode options = script.get("options");
+        if (options != null
+                && !options.path("content_type").asText("application/json").startsWith("application/json"))
+            throw script.invalid("options", "may only name JSON as the [content_type]");
+        script.finish();
+        return CompletableFuture.supplyAsync(() -> {
+                    var _ = new SearchTemplate(SearchTemplate.sourceOf(source));
+                    return Attachment.of(SearchTemplate.KIND, id, Json.toBytes(source));
+                })
+                .thenCompose(template -> ChangeRequests.edit(editor, request, catalog -> {
+                    StoredScripts scripts = catalog.scripts();
+                    return catalog.with(scripts.source(id) == null ? scripts : scripts.without(id))
+                            .with(catalog.extensions().attaching(List.of(template)));
+                }));
+    }
+
+    private static Catalog withoutTemplate(Catalog catalog, String id) {
+        return catalog.with(catalog.extensions().detaching(each -> each.is(SearchTemplate.KIND, id)));
     }
 
     private CompletableFuture<RestResponse> get(RestRequest request) {
         String id = request.param("id", "");
-        return resolver.lookUp(catalog -> catalog.scripts().source(id)).thenApply(source -> {
-            ObjectNode answer = Json.object().put("_id", id).put("found", source != null);
+        return resolver.lookUp(catalog -> catalog).thenCompose(catalog -> {
+            String source = catalog.scripts().source(id);
+            Attachment template = catalog.extensions().attachment(SearchTemplate.KIND, id);
+            ObjectNode answer = Json.object().put("_id", id).put("found", source != null || template != null);
+            if (template != null)
+                return catalogs.contentOf(template)
+                        .thenApply(json -> RestResponse.ok(answer.set("script", describe(Json.parse(json)))));
             if (source != null)
                 answer.putObject("script").put("lang", Script.LANGUAGE).put("source", source);
-            return RestResponse.json(source == null ? 404 : 200, answer);
+            return CompletableFuture.completedFuture(RestResponse.json(source == null ? 404 : 200, answer));
         });
+    }
+
+    private static ObjectNode describe(JsonNode template) {
+        ObjectNode script =
+                Json.object().put("lang", SearchTemplate.LANGUAGE).put("source", SearchTemplate.sourceOf(template));
+        if (template.isObject()) script.putObject("options").put("content_type", RestResponse.JSON);
+        return script;
     }
 
     private CompletableFuture<RestResponse> delete(RestRequest request) {
         String id = request.param("id", "");
         return ChangeRequests.edit(
-                editor, request, catalog -> catalog.with(catalog.scripts().without(id)));
+                editor,
+                request,
+                catalog -> catalog.extensions().attachment(SearchTemplate.KIND, id) == null
+                        ? catalog.with(catalog.scripts().without(id))
+                        : withoutTemplate(catalog, id));
     }
 }

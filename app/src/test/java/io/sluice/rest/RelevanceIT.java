@@ -1,14 +1,15 @@
-package io.sluice.search;
+package io.sluice.rest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.launch.TestCluster;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Sets of synonyms as a client manages them. */
-final class SynonymsIT {
+/** Sets of synonyms and search templates, as a client manages them. */
+final class RelevanceIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster("--nodes=2");
 
@@ -58,6 +59,29 @@ final class SynonymsIT {
                 .ok();
         assertThat(CLUSTER.get("/_synonyms/shop").body()).isEqualTo(saved).contains("sofa, settee");
         assertThat(found()).containsOnly("sofa", "settee");
+    }
+
+    @Test
+    void aTemplateIsStoredReplacedAndDeletedAsAScriptIs() throws IOException {
+        assertThat(ManualExamples.run("docs/use/templates.md", CLUSTER)).isEqualTo(2);
+        String search = "{'id': 'by-words', 'params': {'words': 'desk'}}";
+        assertThat(call("POST", "/shop/_search/template", search).ok().findValuesAsText("_id"))
+                .containsExactly("1");
+        call(
+                        "PUT",
+                        "/_scripts/by-words",
+                        "{'script': {'lang': 'mustache', 'source': {'query': {'ids': {'values': '{{words}}'}}}}}")
+                .ok();
+        assertThat(call("POST", "/shop/_search/template", search).ok().findValuesAsText("_id"))
+                .isEmpty();
+        call("PUT", "/_scripts/by-words", "{'script': {'lang': 'painless', 'source': '1'}}")
+                .ok();
+        assertRefused(call("POST", "/_render/template", search), "not a search template");
+        call("PUT", "/_scripts/by-words", "{'script': {'lang': 'mustache', 'source': {}}}")
+                .ok();
+        assertThat(CLUSTER.get("/_scripts/by-words").body()).contains("mustache");
+        call("DELETE", "/_scripts/by-words", "").ok();
+        assertThat(CLUSTER.get("/_scripts/by-words").status()).isEqualTo(404);
     }
 
     private static TestCluster.Response put(String rules) {
