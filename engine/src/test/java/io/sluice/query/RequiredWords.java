@@ -89,9 +89,21 @@ final class RequiredWords {
                 .flatMap(form -> Stream.of(form.split("[ -]", -1)))
                 .anyMatch(word -> tokens(alone, word).isEmpty());
         String anyForm = shop.items.stream()
-                .map(item -> item.forms().stream().map(Pattern::quote).collect(Collectors.joining("|", "(", ")")))
+                .map(item -> (isLeftOut(item.own()) ? Stream.of(item.own()) : item.forms().stream())
+                        .map(Pattern::quote)
+                        .collect(Collectors.joining("|", "(", ")")))
                 .collect(Collectors.joining(" ", "(.* )?", "( .*)?"));
         return losesAWord && values.stream().noneMatch(value -> value.matches(anyForm));
+    }
+
+    /** A lenient list leaves out an entry with a gap before or between its words, so such a text has no synonyms. */
+    private boolean isLeftOut(String entry) {
+        int reached = 0;
+        for (Token token : tokens(beforeSynonyms, entry)) {
+            if (token.from() > reached) return true;
+            reached = Math.max(reached, token.to());
+        }
+        return false;
     }
 
     /** How many of the required items the product lacks in every form. */

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.search.IndexSearcher;
 import org.junit.jupiter.api.Test;
@@ -16,12 +17,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WordRulesTest {
     private static final int SEEDS = Integer.getInteger("words.seeds", 120);
+    private static final int WITH_AN_ENTRY_LEFT_OUT = 395;
 
     @Test
     void aQueryFindsAllThatLuceneDoesAndNothingElseThatLacksAWord() throws IOException {
         List<String> breaches = new ArrayList<>();
         int refused = 0;
-        for (int seed = 0; seed < SEEDS; seed++) {
+        for (int seed : IntStream.concat(IntStream.range(0, SEEDS), IntStream.of(WITH_AN_ENTRY_LEFT_OUT))
+                .distinct()
+                .toArray()) {
             var rules = new WordRules(new RandomShop(seed));
             for (WordRules.Kind kind : rules.kinds()) {
                 Set<String> lucene;
