@@ -44,6 +44,12 @@ public final class Block {
         return address + Objects.checkIndex(offset, bytes - length + 1);
     }
 
+    public byte getByte(long offset) {
+        byte value = MEMORY.get(ValueLayout.JAVA_BYTE, address(offset, Byte.BYTES));
+        Reference.reachabilityFence(this);
+        return value;
+    }
+
     public char getChar(long offset) {
         char value = MEMORY.get(CHAR, address(offset, Character.BYTES));
         Reference.reachabilityFence(this);
@@ -64,6 +70,11 @@ public final class Block {
 
     public void setLong(long offset, long value) {
         MEMORY.set(LONG, address(offset, Long.BYTES), value);
+        Reference.reachabilityFence(this);
+    }
+
+    public void read(long offset, byte[] values, int first, int count) {
+        MemorySegment.copy(MEMORY, ValueLayout.JAVA_BYTE, address(offset, count), values, first, count);
         Reference.reachabilityFence(this);
     }
 

@@ -6,6 +6,7 @@ import io.sluice.json.JsonOptions;
 import io.sluice.search.syntax.Options;
 import io.sluice.search.syntax.Scalars;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,11 @@ record BucketOrder(Comparator<Map.Entry<Object, TallyBucket>> comparator, Leader
     private static final int MAX_CRITERIA = 16;
 
     static final BucketOrder BY_KEY = new BucketOrder(KEYS, Leader.KEY);
-    static final BucketOrder BY_COUNT = new BucketOrder(COUNTS.reversed().thenComparing(KEYS), Leader.MOST_DOCUMENTS);
+    static final BucketOrder BY_COUNT = new BucketOrder(
+            (a, b) -> a.getValue().count != b.getValue().count
+                    ? Long.compare(b.getValue().count, a.getValue().count)
+                    : KEYS.compare(a, b),
+            Leader.MOST_DOCUMENTS);
 
     static BucketOrder parse(@Nullable JsonNode order, Aggregations children, BucketOrder fallback) {
         List<JsonNode> criteria = JsonOptions.oneOrMany(order);
@@ -84,6 +89,16 @@ record BucketOrder(Comparator<Map.Entry<Object, TallyBucket>> comparator, Leader
 
     /** The first buckets in this order, among those with enough documents. */
     List<Map.Entry<Object, TallyBucket>> top(Map<Object, TallyBucket> buckets, int size, long minCount) {
+        // Counting has mostly left out all but the first and those that tie with them.
+        List<Map.Entry<Object, TallyBucket>> top = new ArrayList<>(
+                buckets.size() / 2 <= size ? buckets.entrySet() : unorderedTop(buckets, size, minCount));
+        top.removeIf(entry -> entry.getValue().count < minCount);
+        top.sort(comparator);
+        return top.size() > size ? top.subList(0, size) : top;
+    }
+
+    private Collection<Map.Entry<Object, TallyBucket>> unorderedTop(
+            Map<Object, TallyBucket> buckets, int size, long minCount) {
         PriorityQueue<Map.Entry<Object, TallyBucket>> worstFirst = new PriorityQueue<>(comparator.reversed());
         for (Map.Entry<Object, TallyBucket> entry : buckets.entrySet()) {
             if (entry.getValue().count < minCount) continue;
@@ -93,8 +108,6 @@ record BucketOrder(Comparator<Map.Entry<Object, TallyBucket>> comparator, Leader
             }
             worstFirst.add(entry);
         }
-        List<Map.Entry<Object, TallyBucket>> top = new ArrayList<>(worstFirst);
-        top.sort(comparator);
-        return top;
+        return worstFirst;
     }
 }

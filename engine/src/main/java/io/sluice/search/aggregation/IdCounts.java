@@ -50,6 +50,7 @@ final class IdCounts {
         documents += batch.size();
         if (usesArray(column.highestId(), batch.size())) column.count(batch, all);
         else {
+            few.ensureCapacity(few.size() + batch.size() / 2);
             int lacking = column.forEachId(batch, id -> few.addTo(id, 1));
             if (lacking > 0) few.addTo(TermIds.NONE, lacking);
         }

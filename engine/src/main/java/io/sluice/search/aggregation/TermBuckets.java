@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.apache.lucene.internal.hppc.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * only those that may be shown get a bucket in the end. Until then a term's documents are the sum of both counts.
  */
 class TermBuckets {
+    /** So many terms are decoded at once, before the workspace hears of them. */
+    private static final int USUAL_TOP = 64;
+
     /** What ids stand for, and which of those terms count. */
     private record Ids(TermIds dictionary, @Nullable String missing, Predicate<Object> wanted, IdCounts counts) {}
 
@@ -104,10 +108,17 @@ class TermBuckets {
                 if (key instanceof String term)
                     bucket.count += counts.take(counted.dictionary().find(term));
             });
-            rest = counts.forEachOfTop(
-                    size,
-                    lowerKeyWins ? counted.dictionary()::beginning : _ -> 0,
-                    (id, count) -> count(counted, counted.dictionary().term(id), count));
+            IntArrayList topIds = new IntArrayList(Math.min(size, USUAL_TOP));
+            IntArrayList topCounts = new IntArrayList(Math.min(size, USUAL_TOP));
+            rest = counts.forEachOfTop(size, lowerKeyWins ? counted.dictionary()::beginning : _ -> 0, (id, count) -> {
+                topIds.add(id);
+                topCounts.add(count);
+            });
+            for (int from = 0; from < topIds.size(); from += USUAL_TOP) {
+                String[] terms =
+                        counted.dictionary().terms(topIds.buffer, from, Math.min(topIds.size(), from + USUAL_TOP));
+                for (int i = 0; i < terms.length; i++) count(counted, terms[i], topCounts.get(from + i));
+            }
             counts.discard();
         }
         buckets.values().removeIf(bucket -> bucket.count == 0);

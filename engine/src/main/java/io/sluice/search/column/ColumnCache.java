@@ -44,7 +44,7 @@ final class ColumnCache {
         private final long heapBytes;
         private final long offHeapBytes;
 
-        /** Whether packing has been done before, and did not last. */
+        /** Whether searches must pay for it first, as when packing has been done before and did not last. */
         private final boolean again;
 
         private final AtomicLong readFromFile = new AtomicLong();
@@ -57,11 +57,13 @@ final class ColumnCache {
                     + switch (values) {
                         case TermIds dictionary -> dictionary.bytes();
                         case PackedNumbers column -> column.heapBytes();
+                        case PackedTexts texts -> texts.heapBytes();
                         case null, default -> 0;
                     };
             this.offHeapBytes = switch (values) {
                 case FacetRows rows -> rows.bytes();
                 case PackedNumbers column -> column.offHeapBytes();
+                case PackedTexts texts -> texts.offHeapBytes();
                 case null, default -> 0;
             };
         }
@@ -122,11 +124,11 @@ final class ColumnCache {
     TermIds dictionary(ColumnKey key) {
         Held known = find(key);
         if (known != null && known.values instanceof TermIds dictionary) return dictionary;
-        return (TermIds) Objects.requireNonNull(orNew(key, new TermIds()).values);
+        return (TermIds) Objects.requireNonNull(orNew(key, new Held(new TermIds(), false)).values);
     }
 
-    private Held orNew(ColumnKey key, @Nullable Object values) {
-        return Objects.requireNonNull(cache.change(key, now -> now != null ? now : new Held(values, false)));
+    private Held orNew(ColumnKey key, Held fresh) {
+        return Objects.requireNonNull(cache.change(key, now -> now != null ? now : fresh));
     }
 
     /** A full one may hold mostly terms that are long gone, so it starts again. What was packed with it is then not used. */
@@ -139,6 +141,11 @@ final class ColumnCache {
 
     /** The segment is open. */
     Held of(ColumnKey key, LiveSegment segment) {
+        return of(key, segment, false);
+    }
+
+    /** @param waits whether a new entry is packed only once searches have paid for that, even with room to spare */
+    Held of(ColumnKey key, LiveSegment segment, boolean waits) {
         Held known = find(key);
         if (known != null) return known;
         keysOfSegment
@@ -147,7 +154,7 @@ final class ColumnCache {
                     return ConcurrentHashMap.newKeySet();
                 })
                 .add(key);
-        return orNew(key, null);
+        return orNew(key, new Held(null, waits));
     }
 
     private void forget(IndexReader.CacheKey segment) {

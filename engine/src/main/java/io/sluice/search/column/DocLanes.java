@@ -51,7 +51,7 @@ public final class DocLanes {
     }
 
     /** The compiler would drop reads that decide nothing. */
-    static void use(long seen) {
+    public static void use(long seen) {
         if (seen == 0x5851F42D4C957F2DL) neverRead++;
     }
 

@@ -51,11 +51,17 @@ public final class SegmentColumns {
     /** Wide rows take about half as much memory again, so they are made only while all columns take less than this share of their room. */
     private static final double SHARE_BESIDE_WIDE_ROWS = 0.4;
 
+    /** The texts of keywords save less than wide rows do, and must leave those their room. */
+    private static final double SHARE_BESIDE_TEXTS = 0.3;
+    /** Finding a keyword in the file counts as so many reads of a column. */
+    private static final int READS_A_TEXT = 16;
     /** Fewer trips to a column cost less than looking for its copy in the rows. */
     private static final int LEAST_READS_OF_A_COPY = 32;
 
     /** In a {@link ColumnKey}, for what it does not depend on. No index or field has this name. */
     private static final String ANY = "";
+    /** Likewise, in place of the index for a field's {@link PackedTexts}. */
+    private static final String TEXTS = "*";
 
     /** A column with the dictionary that its ids are from. */
     public record Terms(PackedTerms column, TermIds dictionary) {}
@@ -140,6 +146,40 @@ public final class SegmentColumns {
                 PackedNumbers made = PackedNumbers.of(offHeap, segment, field, maxColumnBytes);
                 return made == null ? null : new Held(made, false);
             }
+        };
+    }
+
+    /** Null if the caller must read its {@code wanted} keywords from the file. They are packed once searches have spent as much there. */
+    public @Nullable PackedTexts texts(LeafReader leaf, String field, int wanted) throws IOException {
+        if (!hasNumbers) return null;
+        LiveSegment segment = LiveSegment.of(leaf);
+        ColumnKey key = textsKey(segment, field);
+        Held entry = cache.of(key, segment, true);
+        Object found = entry.values != null
+                ? entry.values
+                : cache.onMiss(key, entry, segment, (long) READS_A_TEXT * wanted, textsPacker(field));
+        if (!(found instanceof PackedTexts known)) return null;
+        if (ColumnCache.notesThisUse())
+            segment.keepReady(
+                    new ColumnKey(null, TEXTS, field),
+                    merged -> cache.packAhead(textsKey(merged, field), merged, textsPacker(field)));
+        plan.onUsed(Cache.COLUMNS);
+        return known;
+    }
+
+    private static ColumnKey textsKey(LiveSegment segment, String field) {
+        return new ColumnKey(segment.coreKey().getKey(), TEXTS, field);
+    }
+
+    private ColumnCache.Packer textsPacker(String field) {
+        return (segment, _) -> {
+            long room = (long) (SHARE_BESIDE_TEXTS * offHeap.bytesForCaches()) - cache.offHeapBytes();
+            if (room <= 0 || cache.isShortOfRoom()) return new Held(null, true);
+            FieldInfo info = segment.getFieldInfos().fieldInfo(field);
+            if (info == null || !TermSlots.KEYWORDS.contains(info.getDocValuesType())) return null;
+            PackedTexts made =
+                    PackedTexts.of(offHeap, DocValues.getSortedSet(segment, field), Math.min(room, maxColumnBytes));
+            return made == null ? null : new Held(made, false);
         };
     }
 

@@ -2,6 +2,7 @@ package io.sluice.search.column;
 
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
+import java.nio.charset.StandardCharsets;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefHash;
@@ -62,8 +63,23 @@ public final class TermIds {
         return terms.find(new BytesRef(term)) + 1;
     }
 
+    /** Those of a part of the ids. All are found before any is decoded, so that their cache misses overlap. */
+    public synchronized String[] terms(int[] ids, int from, int to) {
+        BytesRef term = new BytesRef();
+        long seen = 0;
+        for (int i = from; i < to; i++) seen += terms.get(ids[i] - 1, term).length;
+        DocLanes.use(seen);
+        String[] texts = new String[to - from];
+        for (int i = from; i < to; i++) texts[i - from] = textOf(terms.get(ids[i] - 1, term));
+        return texts;
+    }
+
+    private static String textOf(BytesRef term) {
+        return new String(term.bytes, term.offset, term.length, StandardCharsets.UTF_8);
+    }
+
     public synchronized String term(int id) {
-        return terms.get(id - 1, new BytesRef()).utf8ToString();
+        return textOf(terms.get(id - 1, new BytesRef()));
     }
 
     synchronized long bytes() {

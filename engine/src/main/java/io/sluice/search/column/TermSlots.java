@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class TermSlots {
     private static final int TERMS_PER_SIZE_CHECK = 1_024;
     private static final int LEAST_BYTES_PER_TERM = 32;
-    private static final Set<DocValuesType> KEYWORDS = Set.of(DocValuesType.SORTED, DocValuesType.SORTED_SET);
+    static final Set<DocValuesType> KEYWORDS = Set.of(DocValuesType.SORTED, DocValuesType.SORTED_SET);
 
     /** Each slot costs every match a step, and a spill costs its document about this many. */
     private static final int STEPS_PER_SPILL = 16;

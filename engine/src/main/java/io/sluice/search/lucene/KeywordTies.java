@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import io.sluice.search.column.PackedTexts;
 import io.sluice.search.plan.Technique;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -84,6 +85,7 @@ final class KeywordTies {
 
     private final class InSegment implements Comparable<InSegment> {
         private final SortedDocValues keywords;
+        private final @Nullable PackedTexts texts;
         private final Contender[] contenders;
         private final int size;
         private int taken;
@@ -114,6 +116,18 @@ final class KeywordTies {
             this.size = Math.min(count, search.window());
             if (count > size) ArrayUtil.select(contenders, 0, count, size, Contender::compareTo);
             Arrays.sort(contenders, 0, size);
+            this.texts = search.group().shards.getFirst().columns.texts(segment.reader(), field.getField(), size);
+            if (texts != null) fetch(texts);
+        }
+
+        private void fetch(PackedTexts all) {
+            int[] ordinals = new int[size];
+            int count = 0;
+            for (int i = 0; i < size; i++) {
+                long place = direction * contenders[i].place;
+                if (place != placeOfNone) ordinals[count++] = (int) (place / 2);
+            }
+            all.fetch(ordinals, count);
         }
 
         private long placeOf(@Nullable BytesRef text) throws IOException {
@@ -126,10 +140,14 @@ final class KeywordTies {
         boolean hasMore() throws IOException {
             if (taken == size) return false;
             long place = direction * contenders[taken].place;
-            BytesRef text = place == placeOfNone ? null : keywords.lookupOrd((int) (place / 2));
+            BytesRef text = place == placeOfNone ? null : keywordOf((int) (place / 2));
             if (text != null) memory.add((long) COPIES * text.length);
-            keyword = text == null ? null : BytesRef.deepCopyOf(text);
+            keyword = text;
             return true;
+        }
+
+        private BytesRef keywordOf(int ordinal) throws IOException {
+            return texts != null ? texts.get(ordinal) : BytesRef.deepCopyOf(keywords.lookupOrd(ordinal));
         }
 
         FieldDoc take() {

@@ -4,6 +4,8 @@ import io.sluice.memory.OffHeapMemory;
 import io.sluice.search.column.DocLanes;
 import io.sluice.search.column.Thresholds;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.Objects;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.util.BitSetIterator;
 import org.apache.lucene.util.FixedBitSet;
@@ -11,36 +13,43 @@ import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A term's documents in one segment, decoded into memory, deleted ones included. A common term is a bit for each document, and any
- * other a list. Immutable.
+ * A term's documents in one segment, decoded into memory, deleted ones included. A common term is a bit for each document, a rare one
+ * a {@link ShortList}, and any other a {@link PostingList}. Immutable.
  */
 public final class HeldDocs {
     /** From here bits take at most four times the list's memory, and answer in half its time. */
     private static final int DOCS_A_POSTING_OF_BITS = 64;
 
+    /** Their array takes about as much of the heap as a list's objects would. */
+    private static final int MOST_OF_A_SHORT_LIST = 96;
+
     private static final int OVERHEAD_BYTES = 48;
-    private static final FixedBitSet NO_BITS = new FixedBitSet(0);
+    private static final int[] NONE = {};
 
+    // It has one of the three.
+    private final @Nullable FixedBitSet bits;
     private final @Nullable PostingList list;
+    private final int[] few;
 
-    /** Empty if there is a list. */
-    private final FixedBitSet bits;
-
-    private HeldDocs(@Nullable PostingList list, FixedBitSet bits) {
-        this.list = list;
+    private HeldDocs(@Nullable FixedBitSet bits, @Nullable PostingList list, int[] few) {
         this.bits = bits;
+        this.list = list;
+        this.few = few;
     }
 
     static HeldDocs of(FixedBitSet bits) {
-        return new HeldDocs(null, bits);
+        return new HeldDocs(bits, null, NONE);
     }
 
     static HeldDocs read(OffHeapMemory memory, PostingsEnum postings, int docFreq, int maxDoc) throws IOException {
-        if (!isCommon(docFreq, maxDoc))
-            return new HeldDocs(new PostingList(memory, postings, docFreq, maxDoc), NO_BITS);
-        FixedBitSet bits = new FixedBitSet(maxDoc);
-        bits.or(postings);
-        return of(bits);
+        if (isCommon(docFreq, maxDoc)) {
+            FixedBitSet bits = new FixedBitSet(maxDoc);
+            bits.or(postings);
+            return of(bits);
+        }
+        return docFreq <= Thresholds.size(MOST_OF_A_SHORT_LIST, 6)
+                ? new HeldDocs(null, null, ShortList.read(postings, docFreq))
+                : new HeldDocs(null, new PostingList(memory, postings, docFreq, maxDoc), NONE);
     }
 
     private static boolean isCommon(int docFreq, int maxDoc) {
@@ -53,14 +62,14 @@ public final class HeldDocs {
     }
 
     Footprint footprint() {
-        return list == null
-                ? new Footprint(OVERHEAD_BYTES + bits.length() / Byte.SIZE, 0)
-                : new Footprint(OVERHEAD_BYTES + PostingList.HEAP_BYTES, list.offHeapBytes());
+        if (list != null) return new Footprint(OVERHEAD_BYTES + PostingList.HEAP_BYTES, list.offHeapBytes());
+        return new Footprint(
+                OVERHEAD_BYTES + (bits != null ? bits.length() / Byte.SIZE : (long) Integer.BYTES * few.length), 0);
     }
 
     /** Null if it is a list. They must not be changed. */
     public @Nullable FixedBitSet bits() {
-        return list == null ? bits : null;
+        return bits;
     }
 
     @Nullable
@@ -68,12 +77,25 @@ public final class HeldDocs {
         return list;
     }
 
-    PostingList asList(OffHeapMemory memory, int docFreq) throws IOException {
-        return list != null ? list : new PostingList(memory, new BitSetIterator(bits, docFreq), docFreq, bits.length());
+    boolean isShort() {
+        return few.length > 0;
+    }
+
+    /** Unless it is short. */
+    PostingList asList(OffHeapMemory memory, int docFreq, int maxDoc) throws IOException {
+        return list != null
+                ? list
+                : new PostingList(memory, new BitSetIterator(Objects.requireNonNull(bits), docFreq), docFreq, maxDoc);
     }
 
     public boolean has(int doc) {
-        return list == null ? bits.get(doc) : list.has(doc);
+        if (bits != null) return bits.get(doc);
+        return list != null ? list.has(doc) : Arrays.binarySearch(few, doc) >= 0;
+    }
+
+    /** As {@link PostingList#intersect}, unless it is bits. */
+    int intersect(int[] docs, int from, int to, PostingsBuffer found) {
+        return list != null ? list.intersect(docs, from, to, found) : ShortList.intersect(few, docs, from, to, found);
     }
 
     /** They are ascending. */
@@ -95,30 +117,31 @@ public final class HeldDocs {
 
     /** Adds the {@linkplain DocLanes marks} of the ascending documents that have the term. */
     public void mark(int[] docs, int size, long[] marks) {
-        if (list == null) {
+        if (bits != null) {
             DocLanes.markSet(bits.getBits(), docs, size, marks);
             return;
         }
         PostingsBuffer found = PostingsBuffer.ofThisThread();
         for (int from = 0; from < size; from += PostingsBuffer.SIZE) {
-            int count = list.intersect(docs, from, Math.min(size, from + PostingsBuffer.SIZE), found);
+            int count = intersect(docs, from, Math.min(size, from + PostingsBuffer.SIZE), found);
             for (int i = 0; i < count; i++) marks[found.owners[i] >>> 6] |= 1L << found.owners[i];
         }
     }
 
     /** Appends those from one document up to another. */
     public void list(int from, int to, IntsRefBuilder out) {
-        if (list == null) listBits(bits.getBits(), from, to, out);
-        else list.list(list.placeOf(from), list.placeOf(to), out);
+        if (bits != null) listBits(bits.getBits(), from, to, out);
+        else if (list != null) list.list(list.placeOf(from), list.placeOf(to), out);
+        else ShortList.list(few, from, to, out);
     }
 
     /** Adds them to a window that begins at {@code from}. Returns a document that is not after the next. */
     public int addTo(FixedBitSet window, int from, int to) {
-        if (list == null) {
+        if (bits != null) {
             FixedBitSet.orRange(bits, from, window, 0, to - from);
             return to;
         }
-        return list.addTo(window, from, to);
+        return list != null ? list.addTo(window, from, to) : ShortList.addTo(few, window, from, to);
     }
 
     private static void listBits(long[] words, int from, int to, IntsRefBuilder out) {

@@ -22,11 +22,14 @@ import org.jspecify.annotations.Nullable;
 public final class HeldImpacts {
     static final int MAX_FREQ = 0xFF;
 
-    private static final int HEAP_BYTES = 24 + Block.HEAP_BYTES;
+    private static final int HEAP_BYTES = 32 + Block.HEAP_BYTES;
+    private static final int HEAP_BYTES_OF_FEW = 48;
 
     private final HeldDocs docs;
     /** Two bytes for each, of which the frequency is the high one. */
-    private final Block impacts;
+    private final @Nullable Block impacts;
+    /** In place of those, for a {@link ShortList}. */
+    private final char @Nullable [] few;
 
     /** If the documents are bits, from this offset on the block says how many come before each word of them. */
     private final long before;
@@ -51,8 +54,10 @@ public final class HeldImpacts {
 
     private HeldImpacts(OffHeapMemory memory, HeldDocs docs, char[] each) {
         this.docs = docs;
-        this.impacts = memory.allocate(bytesFor(docs, each.length));
         this.before = bytesOfImpacts(each.length);
+        this.few = docs.isShort() ? each : null;
+        this.impacts = docs.isShort() ? null : memory.allocate(bytesFor(docs, each.length));
+        if (impacts == null) return;
         impacts.write(0, each, each.length);
         FixedBitSet bits = docs.bits();
         if (bits == null) return;
@@ -92,7 +97,13 @@ public final class HeldImpacts {
     }
 
     Footprint footprint() {
-        return new Footprint(HEAP_BYTES, impacts.bytes());
+        return few != null
+                ? new Footprint(HEAP_BYTES_OF_FEW + (long) Character.BYTES * few.length, 0)
+                : new Footprint(HEAP_BYTES, block().bytes());
+    }
+
+    private Block block() {
+        return Objects.requireNonNull(impacts);
     }
 
     /** Scores some ascending documents, and gives {@code absent} to those that lack the term. */
@@ -111,31 +122,36 @@ public final class HeldImpacts {
     }
 
     private void unpack(int[] places, int count, float[] freqs, long[] norms) {
-        // Apart from the rest, so that the cache misses overlap.
-        for (int i = 0; i < count; i++) places[i] = impacts.getChar((long) Character.BYTES * places[i]);
+        if (few != null) {
+            for (int i = 0; i < count; i++) places[i] = few[places[i]];
+        } else {
+            // Apart from the rest, so that the cache misses overlap.
+            Block all = block();
+            for (int i = 0; i < count; i++) places[i] = all.getChar((long) Character.BYTES * places[i]);
+        }
         for (int i = 0; i < count; i++) freqs[i] = (float) (places[i] >>> Byte.SIZE);
         for (int i = 0; i < count; i++) norms[i] = (byte) places[i];
     }
 
     /** As {@link PostingList#intersect}. */
     private int intersect(int[] wanted, int from, int to, PostingsBuffer found) {
-        PostingList list = docs.list();
-        if (list != null) return list.intersect(wanted, from, to, found);
-        long[] words = Objects.requireNonNull(docs.bits()).getBits();
+        FixedBitSet bits = docs.bits();
+        if (bits == null) return docs.intersect(wanted, from, to, found);
+        long[] words = bits.getBits();
+        Block all = block();
         int[] places = found.places;
 
         for (int i = from; i < to; i++) {
             int doc = wanted[i];
             long through = words[doc >>> 6] << ~doc;
-            places[i - from] =
-                    (impacts.getInt(before + (long) Integer.BYTES * (doc >>> 6)) + Long.bitCount(through) - 1)
-                            | (int) (~through >> 63);
+            places[i - from] = (all.getInt(before + (long) Integer.BYTES * (doc >>> 6)) + Long.bitCount(through) - 1)
+                    | (int) (~through >> 63);
         }
         return DocLanes.keepFound(places, to - from, from, found.owners);
     }
 
     /** Makes a bit for each place in so many words of them, which is clear if its score is below the minimum competitive score. */
     public void markReaching(MinCompetitiveImpact bar, int firstWord, int words, long[] marks) {
-        PostingLanes.markReaching(impacts, firstWord, words, bar.highestNorms, MinCompetitiveImpact.LAST_FREQ, marks);
+        PostingLanes.markReaching(block(), firstWord, words, bar.highestNorms, MinCompetitiveImpact.LAST_FREQ, marks);
     }
 }

@@ -26,7 +26,8 @@ final class PostingLanes {
     /** How far it may read past the last posting. */
     static final int PADDING = SHORTS.length();
 
-    private static final int LEAP = 8 * PADDING;
+    /** In place of that of a document which may be outside the vector that was read. */
+    static final int ELSEWHERE = -2;
 
     /** Of a node of the tree that {@link #descend} searches. */
     static final int BRANCHES = LONGS.length();
@@ -47,40 +48,57 @@ final class PostingLanes {
         return list.address((long) Character.BYTES * place, SHORTS.vectorByteSize());
     }
 
-    /** See {@link PostingList#find}. */
-    static void find(Block list, int buckets, int shift, int[] docs, int from, int count, int[] places) {
-        for (int i = 0; i < count; i++) {
-            int doc = docs[from + i];
-            int place = entry(list, buckets, doc >>> shift);
-            int end = entry(list, buckets, (doc >>> shift) + 1);
-            for (int left = end - place; left > PADDING; left -= left >>> 1)
-                place += (left >>> 1) & ((low(list, place + (left >>> 1)) - (char) doc - 1) >> 31);
-            int lane = ShortVector.fromMemorySegment(SHORTS, Block.MEMORY, vectorAt(list, place), Block.ORDER)
-                    .compare(VectorOperators.EQ, (short) doc)
-                    .firstTrue();
-            place += lane;
-            places[i] = place | (((end - 1 - place) | (PADDING - 1 - lane)) >> 31);
-        }
-        Reference.reachabilityFence(list);
+    // The three steps of PostingList.find. Each has a loop of its own, since misses overlap only while little waits for
+    // them.
+
+    /** Gives the places at which each document's bucket begins and ends. */
+    static void readBuckets(Block list, int buckets, int shift, int[] docs, int from, int count, long[] bounds) {
+        for (int i = 0; i < count; i++)
+            bounds[i] = list.getLong(buckets + (long) Integer.BYTES * (docs[from + i] >>> shift));
     }
 
     /**
-     * The same for ascending documents. In an ordered shard most postings are in a few long buckets, where the next document is in
-     * the vector that had the last, or soon after it.
+     * Gives the place of the vector that most likely has each, and fetches that. In an ordered shard most postings are in a few long
+     * buckets, within which they lie evenly.
      */
-    static void findAscending(Block list, int buckets, int shift, int[] docs, int from, int count, int[] places) {
-        for (int i = 0, first = 0; i < count; i++) {
-            int doc = docs[from + i];
-            int end = entry(list, buckets, (doc >>> shift) + 1);
-            first = Math.max(first, entry(list, buckets, doc >>> shift));
-            while (end - first > PADDING && low(list, first + PADDING - 1) < (char) doc)
-                first += end - first > LEAP && low(list, first + LEAP - 1) < (char) doc ? LEAP : PADDING;
-            int lane = ShortVector.fromMemorySegment(SHORTS, Block.MEMORY, vectorAt(list, first), Block.ORDER)
-                    .compare(VectorOperators.EQ, (short) doc)
-                    .firstTrue();
-            places[i] = (first + lane) | (((end - 1 - first - lane) | (PADDING - 1 - lane)) >> 31);
+    static void guess(Block list, int shift, int[] docs, int from, int count, long[] bounds, int[] places, int offset) {
+        int inBucket = (1 << shift) - 1;
+        for (int i = 0; i < count; i++) {
+            int first = (int) bounds[i];
+            int length = (int) (bounds[i] >>> Integer.SIZE) - first;
+            int middle = (int) (((long) (docs[from + i] & inBucket) * length) >>> shift);
+            places[offset + i] = first + atLeastZero(length - PADDING - atLeastZero(length - PADDING / 2 - middle));
+        }
+        long seen = 0;
+        for (int i = 0; i < count; i++)
+            seen += low(list, places[offset + i]) + low(list, places[offset + i] + PADDING - 1);
+        DocLanes.use(seen);
+    }
+
+    private static int atLeastZero(int value) {
+        return value & ~(value >> 31);
+    }
+
+    /** Replaces each guess with the document's place, -1 or {@link #ELSEWHERE}. Returns whether none is the last. */
+    static boolean confirm(Block list, int[] docs, int from, int count, long[] bounds, int[] places, int offset) {
+        int doubts = 0;
+        for (int i = 0; i < count; i++) {
+            int place = places[offset + i];
+            int after = (int) (bounds[i] >>> Integer.SIZE) - place;
+            ShortVector some = ShortVector.fromMemorySegment(SHORTS, Block.MEMORY, vectorAt(list, place), Block.ORDER);
+            short doc = (short) docs[from + i];
+            int lane = some.compare(VectorOperators.UGE, doc).firstTrue();
+            long equal = some.compare(VectorOperators.EQ, doc).toLong();
+            // Each is all ones or zero. The lanes past the bucket's end may be of another chunk.
+            int found = -(int) ((equal >>> lane) & 1) & ((lane - after) >> 31);
+            int earlier = ((lane - 1) >> 31) & (((int) bounds[i] - place) >> 31);
+            int later = ((PADDING - 1 - lane) >> 31) & ((PADDING - after) >> 31);
+            int doubt = (earlier | later) & ~found;
+            places[offset + i] = ((place + lane) | ~found) + doubt;
+            doubts |= doubt;
         }
         Reference.reachabilityFence(list);
+        return doubts == 0;
     }
 
     /** Writes whole documents, each so far from its place. It may write a vector's length past the last. */

@@ -153,7 +153,23 @@ public final class PostingList {
 
     /** Gives the place of each of so many documents, which may be in any order, or -1 if it is not here. */
     void find(int[] docs, int from, int count, int[] places) {
-        PostingLanes.find(block, buckets, shift, docs, from, count, places);
+        if (run != NO_RUN) {
+            for (int i = 0; i < count; i++) {
+                int place = docs[from + i] - run;
+                places[i] = place | ((place | (size - 1 - place)) >> 31);
+            }
+            return;
+        }
+        long[] bounds = PostingsBuffer.ofThisThread().buckets;
+        for (int done = 0; done < count; done += bounds.length) {
+            int some = Math.min(bounds.length, count - done);
+            PostingLanes.readBuckets(block, buckets, shift, docs, from + done, some, bounds);
+            PostingLanes.guess(block, shift, docs, from + done, some, bounds, places, done);
+            if (PostingLanes.confirm(block, docs, from + done, some, bounds, places, done)) continue;
+            for (int i = done; i < done + some; i++) {
+                if (places[i] == PostingLanes.ELSEWHERE) places[i] = Math.max(-1, search(docs[from + i]));
+            }
+        }
     }
 
     /**
@@ -161,12 +177,12 @@ public final class PostingList {
      * through them or through its own among them, whichever are fewer, so a rare spelling of a word costs next to nothing.
      */
     int intersect(int[] docs, int from, int to, PostingsBuffer found) {
-        if (to - from >= 2 * DocLanes.LANES) {
+        if (to - from >= 2 * DocLanes.LANES && run == NO_RUN) {
             int first = placeOf(docs[from]);
             int own = placeOf(docs[to - 1] + 1) - first;
             if (own <= POSTINGS_A_DOC * (to - from)) return merge(first, own, docs, from, to, found);
         }
-        PostingLanes.findAscending(block, buckets, shift, docs, from, to - from, found.places);
+        find(docs, from, to - from, found.places);
         return DocLanes.keepFound(found.places, to - from, from, found.owners);
     }
 
@@ -174,13 +190,7 @@ public final class PostingList {
         if (count == 0) return 0;
         found.listed.clear();
         list(first, first + count, found.listed);
-        int[] own = found.listed.ints();
-        if (count <= to - from) {
-            DocLanes.find(own, 0, count, docs, from, to, found.owners);
-            return DocLanes.keepFound(found.owners, count, first, found.places);
-        }
-        DocLanes.find(docs, from, to - from, own, 0, count, found.places);
-        int kept = DocLanes.keepFound(found.places, to - from, from, found.owners);
+        int kept = found.intersect(found.listed.ints(), 0, count, docs, from, to);
         for (int i = 0; i < kept; i++) found.places[i] += first;
         return kept;
     }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * a note or a count, and nothing else.
  */
 public final class PostingNotes {
+
     /** For the questions that have no note yet. */
     private static final int SLOTS = 32;
 

@@ -252,11 +252,13 @@ public final class ShardTerm {
         if (known != null) plan.onUsed(Cache.NOTES);
         if (known != null || entry == null || !isNeverAmended()) return known;
         HeldDocs docs = docs(segment, here.docFreq <= Thresholds.size(POSTINGS_A_LEAD_READS, 100) ? here.docFreq : 0);
-        if (docs == null) return null;
+        if (docs == null || docs.isShort()) return null;
         long bytes = docs.list() != null
                 ? 0
                 : PostingList.bytesFor(here.docFreq, segment.reader().maxDoc());
-        PostingList list = entry.build(bytes, memory -> docs.asList(memory, here.docFreq));
+        PostingList list = entry.build(
+                bytes,
+                memory -> docs.asList(memory, here.docFreq, segment.reader().maxDoc()));
         if (list == null) return null;
         PostingNotes made = new PostingNotes(list, docs.list() == null);
         here.notes = made;

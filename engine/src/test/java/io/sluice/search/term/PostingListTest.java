@@ -51,6 +51,35 @@ class PostingListTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"1", "5", "31", "32", "96"})
+    void soDoesAShortOne(int size) {
+        int[] own = random.ints(0, 600).distinct().limit(size).sorted().toArray();
+        PostingsBuffer found = PostingsBuffer.ofThisThread();
+        for (int i = 0; i < 300; i++) {
+            int from = random.nextInt(600);
+            int to = random.nextInt(from, 600) + 1;
+            int[] some = random.ints(1 << random.nextInt(9), from, to)
+                    .sorted()
+                    .distinct()
+                    .toArray();
+            int[] both = IntStream.of(some)
+                    .filter(doc -> Arrays.binarySearch(own, doc) >= 0)
+                    .toArray();
+            int count = ShortList.intersect(own, some, 0, some.length, found);
+            assertThat(Arrays.stream(found.owners, 0, count).map(at -> some[at]).toArray())
+                    .isEqualTo(both);
+            assertThat(Arrays.stream(found.places, 0, count).map(at -> own[at]).toArray())
+                    .isEqualTo(both);
+            IntsRefBuilder out = new IntsRefBuilder();
+            ShortList.list(own, from, to, out);
+            assertThat(out.toIntsRef().ints)
+                    .isEqualTo(IntStream.of(own)
+                            .filter(doc -> doc >= from && doc < to)
+                            .toArray());
+        }
+    }
+
     private void checkAscending(PostingList list, int[] expected, int from, int to) {
         int[] some = random.ints(1 + random.nextInt(300), from, to)
                 .sorted()
