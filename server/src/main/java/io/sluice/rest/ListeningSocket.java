@@ -37,9 +37,10 @@ final class ListeningSocket {
     }
 
     /** All of a port's servers share the socket, so only the first counts. */
-    synchronized void learnFrom(HttpServer server, @Nullable HttpHandshakes handshakes) {
+    synchronized void learnFrom(HttpServer server, @Nullable HttpHandshakes handshakes, int loops) {
         if (socket != null) return;
         Channel known = VertxInternals.socketOf(server);
+        known.pipeline().addFirst(new PacedAccepts(loops));
         if (handshakes != null) known.pipeline().addFirst(handshakes);
         socket = known;
     }
@@ -48,6 +49,7 @@ final class ListeningSocket {
     void close() {
         Channel known = socket;
         if (known == null) return;
+        known.pipeline().remove(PacedAccepts.class);
         // Closing resets the connections in the kernel's queue, whose clients may have sent a request.
         if (Sockets.refuseNewConnections(known)) {
             known.pipeline().addFirst(new CloseWhenQuiet());

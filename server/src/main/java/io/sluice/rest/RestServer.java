@@ -62,6 +62,7 @@ public final class RestServer implements AutoCloseable {
      */
     public static final int EVENT_LOOPS = Math.max(1, CORES - 1);
 
+    private static final int LISTENERS = Math.min(EVENT_LOOPS, 16);
     private static final AtomicInteger SERVERS = new AtomicInteger();
     /** Until its headers are complete a request counts nowhere, and they can take 45 KB. */
     private static final long MAX_CONNECTIONS = Runtime.getRuntime().maxMemory() / (128 << 10);
@@ -214,7 +215,7 @@ public final class RestServer implements AutoCloseable {
         // Each instance gets an event loop, and Vert.x deals the port's connections out among them.
         Supplier<Deployable> listener = () -> context -> server.listen(context, http, address);
         try {
-            vertx.deployVerticle(listener, new DeploymentOptions().setInstances(Math.min(EVENT_LOOPS, 16)))
+            vertx.deployVerticle(listener, new DeploymentOptions().setInstances(LISTENERS))
                     .toCompletionStage()
                     .toCompletableFuture()
                     .join();
@@ -268,7 +269,7 @@ public final class RestServer implements AutoCloseable {
                 .exceptionHandler(failure -> LOG.debug("a client's connection failed", failure));
         return ListeningSocket.open(context.owner(), () -> server.listen(address))
                 .map(_ -> {
-                    socket.learnFrom(server, handshakes);
+                    socket.learnFrom(server, handshakes, LISTENERS);
                     return listeners.add(new Listener(server, context));
                 });
     }
