@@ -16,9 +16,12 @@ final class FullShards {
      */
     private static final double FIRST_LENIENCE = 1.6;
 
-    private static final double LAST_LENIENCE = 0.6;
+    private static final double SURGE_LENIENCE = 0.6;
 
-    /** From one to the other, if all are refused. */
+    /** Only for routed searches, whose wait is twice what its level says while a node collects garbage or compiles. */
+    private static final double LAST_LENIENCE = 0.35;
+
+    /** For a change of 1, if all are refused. */
     private static final double FALL_NANOS = 0.5e9;
 
     private static final double RISE_NANOS = 4e9;
@@ -78,7 +81,11 @@ final class FullShards {
     }
 
     double worst() {
-        return Math.max(worstRouted, worstWide) / lenience;
+        return Math.max(worstRouted / lenience, worstWide / wideLenience());
+    }
+
+    private double wideLenience() {
+        return Math.max(lenience, SURGE_LENIENCE);
     }
 
     /** Once they have surged, a full shard gives them no greater share than wide ones get anywhere. They would crowd those out. */
@@ -86,9 +93,10 @@ final class FullShards {
         double level = 0;
         for (ShardId shard : shards) {
             Congestion own = of(shard);
-            if (own.isFull()) level = Math.max(level, Math.max(own.routed(), surged ? worstWide : 0));
+            if (own.isFull())
+                level = Math.max(level, Math.max(own.routed() / lenience, surged ? worstWide / wideLenience() : 0));
         }
-        return level / lenience;
+        return level;
     }
 
     /** Once they have surged, they give way to routed searches that queue everywhere, but not to those of one hot shard. */
@@ -100,19 +108,19 @@ final class FullShards {
             slowest = Math.max(slowest, own.wide());
             sumOfRouted += own.routed();
         }
-        return Math.max(slowest, surged ? sumOfRouted / shards.size() : 0) / lenience;
+        return Math.max(slowest / wideLenience(), surged ? sumOfRouted / shards.size() / lenience : 0);
     }
 
     void review(Times times, long elapsedNanos, long now) {
         // After an idle spell, the last level held only for a moment.
         double refusedNanos = (1 - Admission.shareAt(worst())) * Math.min((double) elapsedNanos, FALL_NANOS / 8);
         double change = (double) elapsedNanos / RISE_NANOS - refusedNanos / FALL_NANOS;
-        lenience = Math.clamp(lenience + (FIRST_LENIENCE - LAST_LENIENCE) * change, LAST_LENIENCE, FIRST_LENIENCE);
-        if (times != Times.USUAL) lenience = times == Times.SURGE ? LAST_LENIENCE : Congestion.LIMIT;
+        lenience = Math.clamp(lenience + change, LAST_LENIENCE, FIRST_LENIENCE);
+        if (times != Times.USUAL) lenience = times == Times.SURGE ? Math.min(lenience, SURGE_LENIENCE) : Congestion.LIMIT;
         for (Report report : byNode.values()) {
             Congestion said = report.said;
             long age = Math.max(0, now - report.saidAt);
-            report.left = new Congestion(faded(said.routed(), age), faded(said.wide(), age), said.scope());
+            report.left = new Congestion(faded(said.routed(), lenience, age), faded(said.wide(), wideLenience(), age), said.scope());
         }
         byShard.values().removeIf(report -> !report.left.isFull());
         byNode.values().removeIf(report -> !report.left.isFull());
@@ -126,7 +134,7 @@ final class FullShards {
         worstWide = wide;
     }
 
-    private double faded(double level, long ageNanos) {
+    private static double faded(double level, double lenience, long ageNanos) {
         double lasting = Math.min(level, LASTING_LEVEL * lenience);
         return lasting * Math.exp((double) -ageNanos / LONG_MEMORY_NANOS)
                 + (level - lasting) * Math.exp((double) -ageNanos / SHORT_MEMORY_NANOS);
