@@ -112,6 +112,12 @@ public final class Admission {
         return kind.waitNanosAt(level);
     }
 
+    /** The higher of a shard's levels for most callers, or 0 if it is not full. */
+    public double levelOf(ShardId shard) {
+        Congestion known = common.of(shard);
+        return Math.max(known.routed(), known.wide());
+    }
+
     private boolean isCalm() {
         return common.isEmpty() && ofHeavyCallers.isEmpty();
     }

@@ -5,10 +5,8 @@ import java.time.Duration;
 /** What a node must keep processors free for. It does so by quoting longer waits, so that searches go to other copies. */
 public enum Duty {
     NONE(1, Duration.ZERO),
-    /** It has primaries. */
-    WRITING(0.5, Duration.ZERO),
-    /** It has primaries that have lost half their replicas or more. It lasts only while their writes keep up. */
-    STANDING_IN(1, Duration.ZERO),
+    /** Writes wait for its primaries. A writer that keeps up has no duty, since it is asked only when the replicas have queues. */
+    BEHIND_WITH_WRITES(0.5, Duration.ZERO),
 
     /**
      * It is becoming a writer or the controller, and others wait for that. With a longer wait, the other copies would refuse searches

@@ -29,8 +29,8 @@ class LoadMeterTest {
     }
 
     @Test
-    void aWriterQuotesWaitsOnceSearchesTakeOverHalfItsProcessors() {
-        meter.setDuty(Duty.WRITING);
+    void aWriterThatIsBehindQuotesWaitsOnceSearchesTakeOverHalfItsProcessors() {
+        meter.setDuty(Duty.BEHIND_WITH_WRITES);
         work(100, 10, SearchJobKind.WIDE);
         assertThat(meter.expectedWait(false, Caller.NONE).nowNanos()).isZero();
         work(50, 10, SearchJobKind.WIDE, SearchJobKind.ROUTED);
@@ -40,8 +40,8 @@ class LoadMeterTest {
     }
 
     @Test
-    void aWriterThatStandsInGivesCostlySearchesEveryProcessor() {
-        meter.setDuty(Duty.STANDING_IN);
+    void aWriterThatKeepsUpGivesCostlySearchesEveryProcessor() {
+        meter.setDuty(Duty.NONE);
         work(100, 10, SearchJobKind.WIDE, SearchJobKind.WIDE);
         assertThat(meter.expectedWait(true, Caller.NONE).nowNanos()).isZero();
     }

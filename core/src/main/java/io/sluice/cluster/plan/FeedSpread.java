@@ -33,7 +33,7 @@ final class FeedSpread {
     /** With less than this for each processor, something else has filled the node. */
     private static final long LEAST_BYTES_A_SECOND = 1_000_000;
 
-    /** A node with primaries gives searches half its processors at most; see {@link io.sluice.load.Duty}. */
+    /** A node that is behind with its writes gives searches half its processors at most; see {@link io.sluice.load.Duty}. */
     private static final double MOST_SEARCHED_TO_SPREAD = 0.36;
 
     private static final double MOST_SEARCHED_TO_STAY = 0.45;

@@ -156,9 +156,18 @@ public final class CopyChooser {
 
     /**
      * The shard whose copy is to relay for them all. It is drawn at random, so that the relaying of a popular search is shared out,
-     * and from those whose nodes are not already doing the work of others.
+     * and from those whose nodes are not already doing the work of others. A full group may be what limits the whole cluster, and
+     * relaying is a fifth of its work, so it is drawn again. With more draws, all gatherers would fill the same other group.
      */
     Target hostOfRelay(List<Target> targets) {
+        Target first = drawWellStaffed(targets);
+        double level = peers.admission().levelOf(first.shard().id());
+        if (level == 0) return first;
+        Target second = drawWellStaffed(targets);
+        return peers.admission().levelOf(second.shard().id()) < level ? second : first;
+    }
+
+    private Target drawWellStaffed(List<Target> targets) {
         Layout layout = cluster.layout();
         Target drawn = targets.getFirst();
         for (int i = 0; i < targets.size(); i++) {

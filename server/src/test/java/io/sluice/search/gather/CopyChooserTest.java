@@ -7,6 +7,9 @@ import io.sluice.cluster.FakeView;
 import io.sluice.cluster.Layout;
 import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
+import io.sluice.load.Caller;
+import io.sluice.load.Congestion;
+import io.sluice.load.SearchJobKind;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
@@ -24,6 +27,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -257,6 +261,23 @@ class CopyChooserTest implements LocalCopies {
             }
         }
         assertThat(crossing / (200.0 * 75)).isLessThan(0.1);
+    }
+
+    @Test
+    void aFullGroupSeldomRelays() {
+        List<Target> section = IntStream.range(0, 8)
+                .mapToObj(number -> Target.of(new ShardRef(shard.index(), number, number, -1, null)))
+                .toList();
+        Congestion full = new Congestion(0, 0.5, Congestion.Scope.EVERYBODY);
+        peers.admission().onAnswered(SearchJobKind.WIDE, "other", () -> List.of(shard.id()), Caller.NONE, full);
+        CopyChooser chooser = new CopyChooser(view, this, peers, new Random(1)::nextLong);
+
+        List<Integer> hosts = IntStream.range(0, 800)
+                .mapToObj(_ -> chooser.hostOfRelay(section).shard().number())
+                .toList();
+
+        assertThat(Collections.frequency(hosts, 0)).isLessThan(25);
+        assertThat(Collections.frequency(hosts, 1)).isBetween(80, 150);
     }
 
     private String zoneFor(Target asked, ResolvedSearch search, CopyChooser chooser) {

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -25,6 +26,7 @@ final class BusyCluster implements Clock {
     private static final long PLAN_EVERY = 100_000;
     private static final long DOWNLOAD_STEP = 5_000;
     private static final long LAYOUT_SPREAD = 400_000;
+    private static final double WITHHELD_AT_ONCE = 10_000;
 
     /** The planner has this long first, on computed costs: simulating every search of those minutes would take an hour. */
     private static final Duration BALANCING = Duration.ofMinutes(5);
@@ -166,6 +168,21 @@ final class BusyCluster implements Clock {
             node.processors.stall(SECOND / 5);
             world.every(2 * SECOND, () -> node.processors.stall(SECOND / 5));
         });
+    }
+
+    /**
+     * Each host withholds a share of its node's time, in stalls of some milliseconds. As on 300 borrowed machines, the median is a
+     * twelfth, and one node in eight loses over a third.
+     */
+    void withholdTime() {
+        Random hosts = new Random(setting.seed());
+        for (BusyNode node : nodes) {
+            double share = Math.min(0.68, 0.08 * Math.exp(1.3 * hosts.nextGaussian()));
+            atRandom(
+                    -Math.log(1 - share) * SECOND / WITHHELD_AT_ONCE,
+                    () -> node.processors.stall(
+                            Math.round(WITHHELD_AT_ONCE * world.random().nextExponential())));
+        }
     }
 
     /** Each group's replicas download so many megabytes that often, at that rate. */

@@ -120,9 +120,7 @@ final class BusyNode implements Transport {
     }
 
     private void takeUpDuty() {
-        Duty duty = primaries.isEmpty() ? Duty.NONE : Duty.WRITING;
-        if (primaries.stream().anyMatch(view.layout()::isShorthanded)) duty = Duty.STANDING_IN;
-        copies.load().setDuty(world.now() < settledAt ? Duty.TAKING_OFFICE : duty);
+        copies.load().setDuty(world.now() < settledAt ? Duty.TAKING_OFFICE : Duty.NONE);
     }
 
     /** Work at the usual priority on a thread of its own, such as following a writer. */

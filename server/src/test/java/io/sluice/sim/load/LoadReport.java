@@ -14,6 +14,8 @@ public final class LoadReport implements Runnable {
         STARVED,
         STARVED_WRITER,
         STUTTER,
+        /** Every host withholds some of its time, and a few withhold much. */
+        NOISY_HOSTS,
         /** 100 ms more each way. */
         SLOW_LINK,
         /** Each group's replicas download 30 MB every 20 s. */
@@ -86,6 +88,10 @@ public final class LoadReport implements Runnable {
             case STARVED -> cluster.someReplicas(victims).forEach(node -> node.processors.starve(6));
             case STARVED_WRITER -> cluster.someWriters(victims).forEach(node -> node.processors.starve(6));
             case STUTTER -> cluster.someReplicas(victims).forEach(cluster::stutter);
+            case NOISY_HOSTS -> {
+                cluster.withholdTime();
+                cluster.addSearches(0, times - 1);
+            }
             case SLOW_LINK -> cluster.someReplicas(victims).forEach(node -> node.linkMicros = 100_000);
             case MERGES -> cluster.downloadMerges(30, 20, downloadRate, inTurn);
             case SURGE -> cluster.addSearches(times - 1, times - 1);
