@@ -28,6 +28,10 @@ import java.util.stream.Stream;
 public final class PinnedCluster implements AutoCloseable {
     static final int ZONES = 3;
     private static final int GROUP_SIZE = 4;
+    private static final String PIN = """
+            taskset -pc "$CORES" $$ >/dev/null
+            if [[ -n ${LAUNCHER:-} ]]; then exec env -u BASH_ENV -u SLUICE_CLASSPATH "$LAUNCHER" "$@"; fi
+            """;
 
     private final SaleOptions options;
     private final Path directory;
@@ -45,9 +49,9 @@ public final class PinnedCluster implements AutoCloseable {
         this.directory = options.directory.toAbsolutePath().normalize();
         this.processes = new LocalCluster(directory);
         List<Integer> cores = AllowedCores.read();
-        int spare = cores.size() - Math.max(1, cores.size() / (options.rows.contains(Scenario.OVERLOAD) ? 3 : 6));
+        int spare = cores.size() - Math.max(1, cores.size() / (isOverloaded() ? 3 : 6));
         this.firstNodes = options.nodes > 0 ? options.nodes : GROUP_SIZE * Math.clamp(spare / GROUP_SIZE, 1, 3);
-        int mostNodes = options.rows.contains(Scenario.SALE) ? 2 * firstNodes - groups() : firstNodes;
+        int mostNodes = firstNodes + (options.rows.contains(Scenario.SALE) || isRamped() ? mostAddedNodes() : 0);
         this.coresPerNode = options.nodeCores > 0 ? options.nodeCores : Math.max(1, spare / mostNodes);
         int own = cores.size() - Math.min(spare, mostNodes * coresPerNode);
         this.nodesCores = cores.size() == 1 ? cores : cores.subList(own, cores.size());
@@ -60,7 +64,7 @@ public final class PinnedCluster implements AutoCloseable {
 
     public void start() throws IOException, InterruptedException {
         Files.createDirectories(directory);
-        Files.writeString(directory.resolve("pin.sh"), "taskset -pc \"$CORES\" $$ >/dev/null\n");
+        Files.writeString(directory.resolve("pin.sh"), PIN);
         List<String> arguments = new ArrayList<>(List.of(
                 "--nodes=" + firstNodes,
                 "--port=" + options.port,
@@ -99,12 +103,25 @@ public final class PinnedCluster implements AutoCloseable {
         return nodes * coresPerNode > nodesCores.size();
     }
 
-    /** Defines as many more nodes as hold replicas, and starts none of them. */
+    private boolean isOverloaded() {
+        return options.rows.contains(Scenario.OVERLOAD) || options.rows.contains(Scenario.SLOW_GROUP);
+    }
+
+    private boolean isRamped() {
+        return options.rows.contains(Scenario.RAMP);
+    }
+
+    /** The sale doubles the nodes that hold replicas, and the ramp may triple them. */
+    private int mostAddedNodes() {
+        return (isRamped() ? 2 : 1) * (firstNodes - groups());
+    }
+
+    /** Starts none of them. */
     public List<String> defineAddedNodes() throws IOException {
         List<ClusterProcess> members = new ArrayList<>(processes.members());
         ClusterProcess model = processes.nodes().getFirst();
         List<String> names = new ArrayList<>();
-        for (int index = firstNodes; index < 2 * firstNodes - groups(); index++) {
+        for (int index = firstNodes; index < firstNodes + mostAddedNodes(); index++) {
             String name = "node-" + (index + 1);
             int port = options.port + 20 + 2 * index;
             String data = Path.of(model.dataDir()).resolveSibling(name).toString();
@@ -130,6 +147,15 @@ public final class PinnedCluster implements AutoCloseable {
         }
         processes.define(members);
         return names;
+    }
+
+    /** For its next start. As in production, it tells the balancer before it stops. */
+    void makeSearchOnly(String node) throws IOException {
+        List<String> arguments = new ArrayList<>(processes.member(node).arguments());
+        int notice = arguments.indexOf("--stop-notice");
+        arguments.subList(notice, notice + 2).clear();
+        if (!arguments.contains("--search-only")) arguments.add("--search-only");
+        processes.setArguments(node, arguments);
     }
 
     static String zoneOf(String node) {
@@ -201,6 +227,8 @@ public final class PinnedCluster implements AutoCloseable {
         Map<String, String> environment = new HashMap<>(node.environment());
         environment.put("BASH_ENV", directory.resolve("pin.sh").toString());
         environment.put("CORES", listOf(cores));
+        if (options.launcher != null)
+            environment.put("LAUNCHER", options.launcher.toAbsolutePath().toString());
         return new ClusterProcess(
                 node.name(), node.role(), 0, node.url(), node.dataDir(), node.log(), node.arguments(), environment);
     }

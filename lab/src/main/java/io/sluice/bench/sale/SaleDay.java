@@ -10,13 +10,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Finds the rate that keeps the replicas 60% busy, and then stages each hardship and judges it by its targets. */
 public final class SaleDay {
@@ -25,6 +28,8 @@ public final class SaleDay {
     private static final Duration RECOVERY_LIMIT = Duration.ofMinutes(4);
     /** For each core. They leave a thread of the node about a seventh of it. */
     private static final int RIVALS = 6;
+
+    private static final int FEW_RIVALS = 2;
 
     private interface Trouble {
         /** Closing the result ends it. */
@@ -74,7 +79,9 @@ public final class SaleDay {
                 case STARVED_WRITER -> slowNode(row, writer(), node -> cluster.starve(node, RIVALS));
                 case SLOW_STORE -> slowNode(row, writer(), this::slowStore);
                 case OVERLOAD -> overload();
-                case ZONE -> zone();
+                case SLOW_GROUP -> slowGroup();
+                case ZONE, ZONE_AFTER_RESTART -> zone(row);
+                case RAMP -> ramp();
                 case HOT_GROUP -> hotGroup();
                 case SALE -> sale();
             }
@@ -158,38 +165,59 @@ public final class SaleDay {
         store.call(Request.of("PUT", "/_admin/faults", faults)).json();
     }
 
-    /**
-     * What the cluster can carry is the most that it answers in a second. The steps go on until a tenth is refused, since a node that
-     * is nearly full refuses a few, and full ones work in larger batches.
-     */
     private void overload() throws IOException, InterruptedException {
-        List<SteadyPeriod> steps = new ArrayList<>(List.of(steady("steady", BUSY)));
-        while (answers(steps.getLast(), 90))
+        SteadyPeriod during = beyondThePeak("overload", 3, steady("steady", BUSY));
+        for (Reach reach : Reach.values())
+            card.atMost("overload", reach.label + " p99, ms", p99(during, reach), reach == Reach.ROUTED ? 250 : 600);
+        card.atMost("overload", "acknowledgment p99, ms", during.millis(Timing.ACK, 99), 300);
+        card.atMost("overload", "freshness p99, ms", during.millis(Timing.FRESHNESS, 99), 1_200);
+    }
+
+    /** Every search-box search needs that group, so none should be refused while its other nodes have room. */
+    private void slowGroup() throws Exception {
+        steady("steady", BUSY);
+        List<String> replicas = crowd.copies().getFirst().replicas();
+        List<String> healthy = List.of(writer(), replicas.getLast());
+        try (var _ = cluster.starve(replicas.get(0), FEW_RIVALS);
+                var _ = cluster.starve(replicas.get(1), FEW_RIVALS)) {
+            SteadyPeriod first = crowd.send("slowing", usual, STEP, null);
+            SteadyPeriod during = beyondThePeak("slow-group", 1.5, first);
+            double busy = cluster.busyShare(healthy, during.usedCores());
+            card.atLeast("slow-group", "its healthy nodes are busy, %", 100 * busy, 90);
+        }
+    }
+
+    /**
+     * What the cluster can carry is the most that it answers in a second. The steps go on until two in a row have a tenth refused, since
+     * a node that is nearly full refuses a few, one stall can spoil a step, and full nodes work in larger batches.
+     */
+    private SteadyPeriod beyondThePeak(String row, double times, SteadyPeriod first)
+            throws IOException, InterruptedException {
+        List<SteadyPeriod> steps = new ArrayList<>(List.of(first));
+        for (int full = 0; full < 2; full = answers(steps.getLast(), 90) ? 0 : full + 1)
             steps.add(crowd.send("rising", steps.getLast().demand().times(1.2, 1), STEP, null));
         double carried = steps.stream().mapToDouble(SaleDay::goodput).max().orElseThrow();
         crowd.send("recovery", usual, STEP, null);
         SteadyPeriod during =
-                crowd.send("overload", usual.times(3 * carried / usual.searches(), 1), options.duration, null);
+                crowd.send(row, usual.times(times * carried / usual.searches(), 1), options.duration, null);
         steps.stream()
                 .filter(step -> answers(step, 99))
                 .reduce((_, later) -> later)
-                .ifPresent(step -> show("most carried", step));
-        show("overload", during);
+                .ifPresent(step -> show("before " + row, step));
+        show(row, during);
         if (!keptUp(steps.getLast()) || !keptUp(during))
-            card.note("The generator fell behind in the overload, so that row measures it too. Raise --listings");
+            card.note("The generator fell behind in the " + row + ", so that row measures it too. Raise --listings");
         for (Reach reach : Reach.values()) {
             double peak = steps.stream()
                     .mapToDouble(step -> reach.goodput(step.results()))
                     .max()
                     .orElseThrow();
             double goodput = reach.goodput(during.results());
-            card.note("Answers a second, %s: %d in the overload, and %d at the peak"
-                    .formatted(reach.label, Math.round(goodput), Math.round(peak)));
-            card.atLeast("overload", reach.label + " goodput, % of peak", 100 * goodput / peak, 90);
-            card.atMost("overload", reach.label + " p99, ms", p99(during, reach), reach == Reach.ROUTED ? 250 : 600);
+            card.note("Answers a second, %s: %d in the %s, and %d at the peak"
+                    .formatted(reach.label, Math.round(goodput), row, Math.round(peak)));
+            card.atLeast(row, reach.label + " goodput, % of peak", 100 * goodput / peak, 90);
         }
-        card.atMost("overload", "acknowledgment p99, ms", during.millis(Timing.ACK, 99), 300);
-        card.atMost("overload", "freshness p99, ms", during.millis(Timing.FRESHNESS, 99), 1_200);
+        return during;
     }
 
     private static double goodput(SteadyPeriod period) {
@@ -207,21 +235,79 @@ public final class SaleDay {
     }
 
     /** The first zone is the largest. Its return is measured until all its nodes are ready, and for one more spell. */
-    private void zone() throws Exception {
+    private void zone(Scenario row) throws Exception {
         SteadyPeriod before = steady("steady", 0.55);
         List<String> lost = crowd.readyNodes().stream()
                 .filter(node -> PinnedCluster.zoneOf(node).equals("zone-1"))
                 .toList();
+        if (row == Scenario.ZONE_AFTER_RESTART) restart(neediestSurvivorOf(lost), before.demand());
         for (String node : lost) processes.member(node).process().ifPresent(ProcessHandle::destroyForcibly);
-        SteadyPeriod without = crowd.send("zone lost", before.demand(), options.duration, null);
-        List<SteadyPeriod> returning = whileStarting("zone returning", lost, before.demand());
-        show("before zone", before);
-        show("zone lost", without);
-        requireTimelyAnswers("zone lost", without);
+        SteadyPeriod without = crowd.send(row + " lost", before.demand(), options.duration, null);
+        List<SteadyPeriod> returning = whileStarting(row + " returning", lost, before.demand());
+        show("before " + row, before);
+        show(row + " lost", without);
+        requireTimelyAnswers(row + " lost", without);
         for (int i = 0; i < returning.size(); i++) {
-            String name = "zone returning " + (i + 1);
+            String name = row + " returning " + (i + 1);
             show(name, returning.get(i));
             requireTimelyAnswers(name, returning.get(i));
+        }
+    }
+
+    /** A replica's node in a group that will keep the fewest. */
+    private String neediestSurvivorOf(List<String> lost) {
+        return crowd.copies().stream()
+                .max(Comparator.comparingLong(shard -> Stream.concat(shard.primaries().stream(), shard.replicas().stream())
+                        .filter(lost::contains)
+                        .count()))
+                .orElseThrow()
+                .replicas()
+                .stream()
+                .filter(node -> !lost.contains(node))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Returns the moment that it is ready again. */
+    private void restart(String node, SaleDemand demand) throws Exception {
+        FutureTask<?> restart = aside(() -> {
+            processes.terminate(node);
+            return processes.start(node);
+        });
+        Instant limit = Instant.now().plus(RECOVERY_LIMIT);
+        while (!(restart.isDone() && isWhole()) && Instant.now().isBefore(limit))
+            crowd.send("restart", demand, Duration.ofSeconds(1), null);
+        restart.get();
+    }
+
+    /** Searches triple evenly, stay there for a fifth as long, and fall in half as long. It is judged by its worst minute. */
+    private void ramp() throws Exception {
+        SaleDemand base = steady("steady", Autoscaler.TARGET).demand();
+        for (String node : addedNodes) cluster.makeSearchOnly(node);
+        Autoscaler scaler = new Autoscaler(processes, store, replicas(), addedNodes);
+        List<SteadyPeriod> periods = new ArrayList<>();
+        List<String> states = new ArrayList<>();
+        double rise = (double) Math.max(1, options.ramp.dividedBy(Autoscaler.PERIOD));
+        for (int step = 1; step <= 1.9 * rise; step++) {
+            double height = Math.clamp(Math.min(step / rise, 2 * (1.7 - step / rise)), 0, 1);
+            List<String> ready = crowd.readyNodes();
+            FutureTask<Double> scaling = aside(() -> scaler.step(ready));
+            periods.add(crowd.send("ramp", base.times(1 + 2 * height, 1), Autoscaler.PERIOD, null));
+            states.add("%.2f:%d".formatted(scaling.get(), scaler.added().size()));
+        }
+        scaler.removeAll();
+        card.note("The signal, and the added nodes, every 15 s" + sharing() + ": " + String.join(" ", states));
+        List<SteadyPeriod> minutes = periods.stream()
+                .gather(Gatherers.windowFixed(4))
+                .map(SteadyPeriod::together)
+                .toList();
+        for (int i = 0; i < minutes.size(); i++) show("ramp " + (i + 1), minutes.get(i));
+        for (Reach reach : Reach.values()) {
+            double worst = minutes.stream()
+                    .mapToDouble(minute -> reach.percentAnswered(minute.results()))
+                    .min()
+                    .orElseThrow();
+            card.atLeast("ramp", reach.label + " answered, %", worst, 99.9);
         }
     }
 
@@ -286,10 +372,11 @@ public final class SaleDay {
     /** The day's usual searches fill 30% of the replicas, so three times as many would fill 90% if no node came. */
     private void sale() throws Exception {
         SteadyPeriod before = steady("steady", 0.3);
-        runningNodes += addedNodes.size();
+        List<String> joining = addedNodes.subList(0, runningNodes - cluster.groups());
+        runningNodes += joining.size();
         List<SteadyPeriod> periods =
-                whileStarting("sale", addedNodes, before.demand().times(3, 10));
-        card.note("The sale adds " + addedNodes.size() + " nodes" + sharing());
+                whileStarting("sale", joining, before.demand().times(3, 10));
+        card.note("The sale adds " + joining.size() + " nodes" + sharing());
         show("before sale", before);
         for (int i = 0; i < periods.size(); i++) {
             String name = "sale " + (i + 1);
@@ -333,8 +420,8 @@ public final class SaleDay {
         return crowd.copies().getFirst().primaries().getFirst();
     }
 
-    private static FutureTask<?> aside(Callable<?> work) {
-        FutureTask<?> task = new FutureTask<>(work);
+    private static <T> FutureTask<T> aside(Callable<T> work) {
+        FutureTask<T> task = new FutureTask<>(work);
         Thread.ofPlatform().daemon().start(task);
         return task;
     }

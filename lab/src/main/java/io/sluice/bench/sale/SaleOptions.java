@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The cluster, the traffic and the rows of a sale day, as a picocli mixin. */
@@ -33,6 +34,10 @@ public final class SaleOptions {
 
     @Option(names = "--added-node-arg", description = "One more argument for the nodes that the sale adds.")
     List<String> addedNodeArguments = new ArrayList<>();
+
+    @Option(names = "--launcher", description = "Another build's bin/sluice, for the nodes.")
+    @Nullable
+    Path launcher;
 
     @Option(names = "--seed", description = "Decides the items and the traffic.")
     public long seed = 1;
@@ -69,7 +74,11 @@ public final class SaleOptions {
     @Option(names = "--hot-for", defaultValue = "120s", description = "How long a group is hot before it is measured.")
     Duration hotFor = Duration.ZERO;
 
+    @Option(names = "--ramp", defaultValue = "600s", description = "How long searches take to triple in that row.")
+    Duration ramp = Duration.ZERO;
+
     public void validate() {
+        require(launcher == null || Files.isExecutable(launcher), "--launcher " + launcher + " cannot be run");
         require(!Files.exists(directory), directory + " exists; --dir must be a new folder");
         require(nodes == 0 || (nodes >= 4 && nodes <= 64), "--nodes must be from 4 to 64");
         require(nodeCores >= 0 && searches >= 0 && updates > 0, "--node-cores, --searches or --updates is too low");

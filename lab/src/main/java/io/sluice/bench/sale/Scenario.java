@@ -10,7 +10,10 @@ public enum Scenario {
     STARVED_WRITER,
     SLOW_STORE,
     OVERLOAD,
+    SLOW_GROUP,
     ZONE,
+    ZONE_AFTER_RESTART,
+    RAMP,
     HOT_GROUP,
     SALE;
 

@@ -3,6 +3,7 @@ package io.sluice.bench.sale;
 import io.sluice.bench.measure.Count;
 import io.sluice.bench.measure.Results;
 import io.sluice.bench.measure.Timing;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -54,6 +55,14 @@ public record SteadyPeriod(
         private long own(Results results, Count both, Count catalog) {
             return this == SEARCH_BOX ? results.count(catalog) : results.count(both) - results.count(catalog);
         }
+    }
+
+    /** For their counts and times. The rest is that of the last. */
+    static SteadyPeriod together(List<SteadyPeriod> periods) {
+        SteadyPeriod last = periods.getLast();
+        var all = CompletableFuture.completedFuture(
+                periods.stream().map(SteadyPeriod::results).reduce(Results::plus).orElseThrow());
+        return new SteadyPeriod(last.demand, all, all, last.usedCores, last.storeRequestsPerSecond);
     }
 
     Results results() {

@@ -268,6 +268,8 @@ class CopyChooserTest implements LocalCopies {
         List<Target> section = IntStream.range(0, 8)
                 .mapToObj(number -> Target.of(new ShardRef(shard.index(), number, number, -1, null)))
                 .toList();
+        Layout.Assignment placed = layout.shards().get(shard.id());
+        section.forEach(each -> layout.shards().put(each.shard().id(), placed));
         Congestion full = new Congestion(0, 0.5, Congestion.Scope.EVERYBODY);
         peers.admission().onAnswered(SearchJobKind.WIDE, "other", () -> List.of(shard.id()), Caller.NONE, full);
         CopyChooser chooser = new CopyChooser(view, this, peers, new Random(1)::nextLong);
