@@ -116,11 +116,13 @@ final class FullShards {
         double refusedNanos = (1 - Admission.shareAt(worst())) * Math.min((double) elapsedNanos, FALL_NANOS / 8);
         double change = (double) elapsedNanos / RISE_NANOS - refusedNanos / FALL_NANOS;
         lenience = Math.clamp(lenience + change, LAST_LENIENCE, FIRST_LENIENCE);
-        if (times != Times.USUAL) lenience = times == Times.SURGE ? Math.min(lenience, SURGE_LENIENCE) : Congestion.LIMIT;
+        if (times != Times.USUAL)
+            lenience = times == Times.SURGE ? Math.min(lenience, SURGE_LENIENCE) : Congestion.LIMIT;
         for (Report report : byNode.values()) {
             Congestion said = report.said;
             long age = Math.max(0, now - report.saidAt);
-            report.left = new Congestion(faded(said.routed(), lenience, age), faded(said.wide(), wideLenience(), age), said.scope());
+            report.left = new Congestion(
+                    faded(said.routed(), lenience, age), faded(said.wide(), wideLenience(), age), said.scope());
         }
         byShard.values().removeIf(report -> !report.left.isFull());
         byNode.values().removeIf(report -> !report.left.isFull());

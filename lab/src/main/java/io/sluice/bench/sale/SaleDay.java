@@ -257,9 +257,10 @@ public final class SaleDay {
     /** A replica's node in a group that will keep the fewest. */
     private String neediestSurvivorOf(List<String> lost) {
         return crowd.copies().stream()
-                .max(Comparator.comparingLong(shard -> Stream.concat(shard.primaries().stream(), shard.replicas().stream())
-                        .filter(lost::contains)
-                        .count()))
+                .max(Comparator.comparingLong(
+                        shard -> Stream.concat(shard.primaries().stream(), shard.replicas().stream())
+                                .filter(lost::contains)
+                                .count()))
                 .orElseThrow()
                 .replicas()
                 .stream()

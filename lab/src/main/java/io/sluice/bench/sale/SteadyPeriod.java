@@ -60,8 +60,10 @@ public record SteadyPeriod(
     /** For their counts and times. The rest is that of the last. */
     static SteadyPeriod together(List<SteadyPeriod> periods) {
         SteadyPeriod last = periods.getLast();
-        var all = CompletableFuture.completedFuture(
-                periods.stream().map(SteadyPeriod::results).reduce(Results::plus).orElseThrow());
+        var all = CompletableFuture.completedFuture(periods.stream()
+                .map(SteadyPeriod::results)
+                .reduce(Results::plus)
+                .orElseThrow());
         return new SteadyPeriod(last.demand, all, all, last.usedCores, last.storeRequestsPerSecond);
     }
 

@@ -87,7 +87,7 @@ public final class CopyChooser {
         // Cheap searches stay with the replicas: clients bring them there, and passing one on costs as much as
         // answering it.
         boolean primaryFillsIn =
-                search.task().wide() && preference.letsPrimaryStandIn() && layout.missingReplicas(assignment) > 0;
+                search.task().wide() && preference.letsPrimaryStandIn() && lacksReplica(layout, assignment, now);
         boolean spareReplicas = primaryFillsIn && layout.isShorthanded(assignment);
         List<Candidate> candidates = new ArrayList<>();
         for (String node : assignment.copies()) {
@@ -116,6 +116,14 @@ public final class CopyChooser {
                     quoted != null));
         }
         return Selector.choose(candidates, preference::worstTierInHaste);
+    }
+
+    /** A layout tells of a node that is frozen or cut off only seconds after it has fallen silent. */
+    private boolean lacksReplica(Layout layout, Layout.Assignment shard, long now) {
+        for (String node : shard.replicas()) {
+            if (!shard.loading().contains(node) && peers.get(node).silent(now)) return true;
+        }
+        return layout.missingReplicas(shard) > 0;
     }
 
     /** Now and then, the primary that would stand in for the node that these shards are asked of. See {@link PracticeCall}. */

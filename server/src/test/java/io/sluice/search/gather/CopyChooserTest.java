@@ -112,6 +112,15 @@ class CopyChooserTest implements LocalCopies {
     }
 
     @Test
+    void thePrimaryFillsInForASilentReplicaBeforeTheLayoutKnows() {
+        wide = true;
+        place("other", "third");
+        peers.get("third").unreachable(now);
+
+        assertThat(draws()).containsOnly("other", "primary");
+    }
+
+    @Test
     void thePrimaryPractisesAFewOfTheWideSearchesThatItMightHaveToTake() {
         assertThat(understudies("")).isEmpty();
         wide = true;
