@@ -219,6 +219,7 @@ final class BusyCluster implements Clock {
 
     void onCall(BusyNode from, BusyNode to, Transport.Action action) {
         tally.calls.merge(action.name(), 1L, Long::sum);
+        if (action.name().equals("search/relay")) tally.relays.add(to.number);
         tally.links.add((long) from.number * nodes.size() + to.number);
     }
 

@@ -32,14 +32,15 @@ final class BusyClusterTest {
     @Test
     void aLargeClusterGathersThroughRelaysAndLosesNoSearchWithOne() {
         BusyCluster cluster = new BusyCluster(new BusyCluster.Setting(128, 170, 100, 1, 1.2, 2));
-        cluster.pauseReplica(60);
+        BusyNode victim = cluster.pauseReplica(60);
         Tally paused = cluster.run(2);
         cluster.killZone();
         Tally lost = cluster.run(1);
         cluster.run(1);
 
         assertThat(paused.callsPerNode("search/relay")).isBetween(4.0, 6.0);
-        assertThat(paused.catalog.millis(100)).as("the wait for a silent relay").isBetween(250.0, 1_000.0);
+        assertThat(paused.relays).contains(victim.number);
+        assertThat(paused.catalog.millis(100)).as("the wait for a silent relay").isLessThan(1_000);
         assertThat(paused.catalog.answeredOfAll()).isOne();
         assertThat(lost.catalog.answeredOfAll()).isOne();
     }
@@ -59,18 +60,28 @@ final class BusyClusterTest {
     /** A seed also draws the hosts' speeds. These leave a replica whose network thread cannot keep up with its clients. */
     @ParameterizedTest
     @ValueSource(ints = {10, 12})
-    void aSlowSurvivorMakesSearchesWaitForSeconds(int seed) {
+    void aSlowSurvivorKeepsOnlyItsOwnClientsWaiting(int seed) {
         Tally lost = withoutAZone(24, seed);
-        assertThat(lost.catalog.millis(99))
+        assertThat(lost.routed.answeredOfAll()).isOne();
+        assertThat(lost.catalog.answeredOfAll()).isOne();
+        assertThat(lost.catalog.millis(99)).isLessThan(300);
+        assertThat(lost.routed.millis(99))
                 .as("an expected failure. If it is fixed, add the seed to the test above")
-                .isGreaterThan(300);
+                .isBetween(50.0, 300.0);
+    }
+
+    @Test
+    void twoDozenGroupsAnswerEverySearchWithoutAZone() {
+        Tally lost = withoutAZone(96, 1);
+
+        assertThat(lost.routed.answered()).isGreaterThanOrEqualTo(0.999);
+        assertThat(lost.catalog.answered()).isGreaterThanOrEqualTo(0.999);
     }
 
     /** Among many groups some pair is too slow, and each whole-catalog search needs it. */
-    @ParameterizedTest
-    @ValueSource(ints = {96, 300})
-    void aLargeClusterThatHasLostAZoneRefusesAFifthOfWholeCatalogSearches(int nodes) {
-        Tally lost = withoutAZone(nodes, 1);
+    @Test
+    void aLargeClusterThatHasLostAZoneRefusesAFifthOfWholeCatalogSearches() {
+        Tally lost = withoutAZone(300, 1);
         assertThat(lost.routed.answered()).isGreaterThanOrEqualTo(0.999);
         assertThat(lost.catalog.answered())
                 .as("whole-catalog searches answered")

@@ -51,6 +51,10 @@ final class Tally {
 
     final Map<String, Long> calls = new TreeMap<>();
     final Set<Long> links = new HashSet<>();
+
+    /** The numbers of the nodes that were asked to relay. */
+    final Set<Integer> relays = new HashSet<>();
+
     /** The numbers of the nodes that the load balancer found aside. */
     final Set<Integer> aside = new TreeSet<>();
 
