@@ -26,6 +26,10 @@ public enum HeavyKind {
         return name().toLowerCase(Locale.ROOT);
     }
 
+    public boolean hasFuzzyWords() {
+        return this == EXACT_FUZZY_OR_PREFIX || this == FUZZY_DIS_MAX;
+    }
+
     /** Whether its answer depends on a shard's word counts, which include the outdated versions that no merge has dropped yet. */
     public boolean usesWordCounts() {
         return this != RANKED_CATEGORY && this != DISTANCE && this != COMPLETION;

@@ -20,6 +20,12 @@ public final class HeavyChecks {
     /** A rare word of a busy listing can drift further, but few searches have one. */
     private static final double MOST_DRIFTED = 0.1;
 
+    /**
+     * Terms that only outdated versions have also take places among a fuzzy word's 50 expansions, so its matches can differ until a
+     * merge. About one search in 250 shows it (journal/bugs/fuzzy-totals-differ.md).
+     */
+    private static final double MOST_EXPANDED_OTHERWISE = 0.01;
+
     private final List<String> mistakes = new ArrayList<>();
     private final ObjectNode counts = Json.object();
 
@@ -37,6 +43,10 @@ public final class HeavyChecks {
         try {
             new AnswerComparison(agreement).check(one, other);
         } catch (WrongAnswer e) {
+            if (updated > 0 && kind.hasFuzzyWords()) {
+                count("other_expansions", kind);
+                return;
+            }
             count("wrong", kind);
             mistakes.add("%s: %.600s, for %.2000s".formatted(kind.label(), e.getMessage(), search.body()));
             return;
@@ -65,6 +75,9 @@ public final class HeavyChecks {
             int drifted = countOf("drifted", kind);
             if (drifted > 2 + MOST_DRIFTED * countOf("after_updates", kind))
                 all.add(kind.label() + ": after updates, the scores of " + drifted + " answers are far apart");
+            int expanded = countOf("other_expansions", kind);
+            if (expanded > 2 + MOST_EXPANDED_OTHERWISE * countOf("after_updates", kind))
+                all.add(kind.label() + ": after updates, " + expanded + " answers differ");
         }
         return all;
     }
