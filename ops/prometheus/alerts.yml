@@ -22,6 +22,13 @@ groups:
         annotations:
           summary: "Copies of {{ $labels.index }} refuse searches"
           runbook: docs/operate/runbook.md#a-replica-lags
+      - alert: SluiceRegionLagging
+        expr: max by (job) (sluice_region_lag_seconds) > 3
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: An index is over 3 s behind the region that it follows
+          runbook: docs/operate/runbook.md#a-region-lags-or-is-lost
       - alert: SluiceReplicaLagging
         expr: max by (job, index) (sluice_replica_lag_seconds) > 3
         for: 1m

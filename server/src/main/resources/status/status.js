@@ -140,6 +140,8 @@ function drawIndices() {
     const shards = index.shards.filter((shard) => wanted(index.name, ...shard.copies.map((copy) => copy.node)));
     if (shards.length === 0) return [];
     const facts = [index.status, `${index.shards.length} shards`, ...index.aliases.map((alias) => `alias ${alias}`)];
+    if (index.region) facts.push(`${index.region.role}: ${index.region.leader_index} in another region leads`);
+    if (index.region?.lag_millis !== undefined) facts.push(`at most ${(index.region.lag_millis / 1000).toFixed(1)} s behind it`);
     return [
       element("h2", {}, index.name, note(facts.join(" · "))),
       element("div", { className: "shards" }, ...shards.map((shard) => shardButton(index, shard))),

@@ -45,7 +45,7 @@ final class ArchitectureTest {
             entry("probe", "blob cluster format runtime transport"),
             entry("snapshot", "blob catalog cluster format history runtime shard transport"),
             entry("replication", "blob cluster format history runtime shard snapshot transport"),
-            entry("region", "blob catalog cluster format replication runtime shard transport"),
+            entry("region", "blob catalog cluster format replication runtime shard snapshot transport"),
             entry("failure", "script"),
             entry(
                     "indices",

@@ -19,6 +19,7 @@ import io.sluice.tool.RewindCommand;
 import io.sluice.tool.StatusCommand;
 import io.sluice.tool.copy.CopySnapshotCommand;
 import io.sluice.tool.export.ExportCommand;
+import io.sluice.tool.export.LeftBehindCommand;
 import io.sluice.tool.load.LoadCommand;
 import io.sluice.tool.store.CheckStoreCommand;
 import io.sluice.tool.verify.VerifyCommand;
@@ -47,6 +48,7 @@ import picocli.CommandLine.ScopeType;
             DrainCommand.class,
             LoadCommand.class,
             ExportCommand.class,
+            LeftBehindCommand.class,
             RebuildCommand.class,
             HistoryCommand.class,
             RewindCommand.class,

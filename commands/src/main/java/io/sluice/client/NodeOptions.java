@@ -44,6 +44,17 @@ public final class NodeOptions {
         return options;
     }
 
+    /** Other nodes, to which it logs in in the same way. */
+    public NodeOptions forOthers(@Nullable Path otherCluster, List<URI> otherUrls) {
+        NodeOptions options = new NodeOptions();
+        options.clusterDirectory = otherCluster;
+        options.urls = otherUrls;
+        options.user = user;
+        options.certificateAuthority = certificateAuthority;
+        options.securityOption = securityOption;
+        return options;
+    }
+
     public @Nullable LocalCluster cluster() {
         return clusterDirectory == null ? null : new LocalCluster(clusterDirectory);
     }

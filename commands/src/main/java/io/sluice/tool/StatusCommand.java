@@ -60,6 +60,16 @@ public final class StatusCommand implements Callable<Integer> {
                                 "merges",
                                 "aliases"),
                         cluster.path("indices").valueStream().map(StatusCommand::indexRow)));
+        for (JsonNode index : cluster.path("indices")) {
+            JsonNode region = index.path("region");
+            if (!region.isMissingNode())
+                System.out.println(Text.printable("%s is %s. Its leader is %s, in another region%s."
+                        .formatted(
+                                index.path("name").asText(),
+                                region.path("role").asText(),
+                                region.path("leader_index").asText(),
+                                region.has("lag_millis") ? ", at most " + Text.seconds(lag(region)) + " ahead" : "")));
+        }
         printCopies(cluster);
         return status.equals("green") ? 0 : NOT_GREEN;
     }

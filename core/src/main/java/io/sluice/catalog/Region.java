@@ -70,18 +70,24 @@ public record Region(
      * @param completeAtMillis it has every write that was acknowledged by then, by this region's wall clocks. 0 if unknown
      * @param lastSeqNos each shard's last write from before, once it leads
      * @param settled whether the other region is known to take no writes
+     * @param snapshot the name of one that holds the index as a forced promotion left it, or empty
      */
     public record Promotion(
             @Tag(1) boolean forced,
             @Tag(2) long completeAtMillis,
             @Tag(3) List<@PlusOne Long> lastSeqNos,
-            @Tag(4) boolean settled) {
-        public Promotion endingAt(List<Long> seqNos) {
-            return new Promotion(forced, completeAtMillis, seqNos, settled);
+            @Tag(4) boolean settled,
+            @Tag(5) String snapshot) {
+        public static Promotion begun(boolean forced, long completeAtMillis) {
+            return new Promotion(forced, completeAtMillis, List.of(), !forced, "");
+        }
+
+        public Promotion endingAt(List<Long> seqNos, String base) {
+            return new Promotion(forced, completeAtMillis, seqNos, settled, base);
         }
 
         public Promotion asSettled() {
-            return new Promotion(forced, completeAtMillis, lastSeqNos, true);
+            return new Promotion(forced, completeAtMillis, lastSeqNos, true, snapshot);
         }
     }
 

@@ -5,23 +5,37 @@ import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Region;
+import io.sluice.catalog.SnapshotEntry;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Eras;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.snapshot.Snapshots;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a promotion from one role in the catalog to the next. Each step may be made twice, and changes the index only if that is still as the
  * step found it. So any controller goes on where the last one stopped. For fibers only.
  */
-record Promotions(NodeContext node, CatalogService catalogs, Leader leader, CatalogMirror mirror, Positions positions) {
+record Promotions(
+        NodeContext node,
+        CatalogService catalogs,
+        Leader leader,
+        CatalogMirror mirror,
+        Positions positions,
+        Snapshots snapshots) {
+    private static final long SNAPSHOT_PATIENCE_MILLIS = 15_000;
+
     /** Above any version that an old leader can reach while it is cut off, so that it can follow again. */
     private static final int VERSION_BITS_OF_AN_ERA = 32;
 
@@ -36,7 +50,7 @@ record Promotions(NodeContext node, CatalogService catalogs, Leader leader, Cata
 
     /** The index as it begins to open without the other region. */
     static IndexMetadata forced(IndexMetadata index, long completeAtMillis) {
-        Region next = index.requireRegion().opening(new Region.Promotion(true, completeAtMillis, List.of(), false));
+        Region next = index.requireRegion().opening(Region.Promotion.begun(true, completeAtMillis));
         long version = Math.max(index.mappingVersion() + 1, next.era() << VERSION_BITS_OF_AN_ERA);
         return index.with(index.definition().with(version, index.origin())).with(next);
     }
@@ -69,9 +83,7 @@ record Promotions(NodeContext node, CatalogService catalogs, Leader leader, Cata
         Predicate<Position> hasAll = shard -> shard.hasOriginIn(region.era())
                 && shard.lastSeqNo() >= last.get(shard.shard().number());
         if (positions.awaitAll(index, hasAll, wanted) == null) return;
-        change(
-                index,
-                now -> now.with(now.requireRegion().opening(new Region.Promotion(false, fencedAt, List.of(), true))));
+        change(index, now -> now.with(now.requireRegion().opening(Region.Promotion.begun(false, fencedAt))));
     }
 
     /** The leader's index, or a 4xx unless it leads in the era that this one follows, or is fenced by it already. */
@@ -96,9 +108,32 @@ record Promotions(NodeContext node, CatalogService catalogs, Leader leader, Cata
         Region region = index.requireRegion();
         List<Position> opened = positions.awaitAll(index, shard -> Eras.of(shard.term()) >= region.era(), wanted);
         if (opened == null) return;
-        Region.Promotion ended = Objects.requireNonNull(region.promotion())
-                .endingAt(opened.stream().map(Position::maxSeqNo).toList());
+        Region.Promotion begun = Objects.requireNonNull(region.promotion());
+        Region.Promotion ended = begun.endingAt(
+                opened.stream().map(Position::maxSeqNo).toList(), begun.forced() ? takeSnapshot(index) : "");
         change(index, now -> now.with(now.requireRegion().leading(ended)));
+    }
+
+    /**
+     * The old leader forgets its deletes within a minute, so only this state can show which it has made since. The shop does not wait long for
+     * it. Returns its name, or nothing.
+     */
+    private String takeSnapshot(IndexMetadata index) {
+        String name =
+                "promotion-" + node.fibers().wallMillis() + "-" + index.uuid().toLowerCase(Locale.ROOT);
+        CompletableFuture<SnapshotEntry> taken = snapshots
+                .take(
+                        name,
+                        catalog -> Stream.ofNullable(stillAs(index, catalog)).toList(),
+                        "{}",
+                        false)
+                .ended();
+        node.fibers().waitFor(taken, SNAPSHOT_PATIENCE_MILLIS);
+        return taken.state() == Future.State.SUCCESS
+                        && taken.join().state() == SnapshotEntry.State.SUCCESS
+                        && taken.join().shards() > 0
+                ? name
+                : "";
     }
 
     /** After a forced promotion both regions may lead. Once this one reaches the other, that of the earlier era is fenced. */

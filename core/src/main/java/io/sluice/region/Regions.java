@@ -20,6 +20,7 @@ import io.sluice.shard.CommitPoint;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.ShardStorage;
+import io.sluice.snapshot.Snapshots;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -97,7 +98,7 @@ public final class Regions {
     }
 
     /** Starts the fibers of its chores. Each has its own, since one may wait for the link for as long as that is cut. */
-    public void tend(BooleanSupplier isController) {
+    public void tend(BooleanSupplier isController, Snapshots snapshots) {
         FollowerPins pins = new FollowerPins(node, leader, positions);
         BooleanSupplier hasChores = () -> leader.isGiven() && isController.getAsBoolean();
         repeat("follow the leader's catalog", () -> {
@@ -110,7 +111,8 @@ public final class Regions {
         repeat("renew the pins in the leader's catalog", () -> {
             if (hasChores.getAsBoolean()) pins.renewIfDue(catalogs.current());
         });
-        fibers.start(() -> tendPromotions(isController));
+        fibers.start(() ->
+                tendPromotions(new Promotions(node, catalogs, leader, mirror, positions, snapshots), isController));
     }
 
     private void repeat(String what, Runnable chore) {
@@ -130,8 +132,7 @@ public final class Regions {
     }
 
     /** A step that still waits for the link must not hold up the one that a forced promotion puts in its place. */
-    private void tendPromotions(BooleanSupplier isController) {
-        Promotions promotions = new Promotions(node, catalogs, leader, mirror, positions);
+    private void tendPromotions(Promotions promotions, BooleanSupplier isController) {
         Set<String> underWay = new HashSet<>();
         while (true) {
             Catalog seen = catalogs.current();

@@ -176,6 +176,8 @@ final class LuceneNode implements Machine {
             primaries.feedWith(new Feeds(rebuilds));
             snapshots = new Snapshots(fibers, bucket, catalog, transport, view);
             fibers.start(() -> snapshots.tend(() -> name.endsWith("1"), GRACE_MILLIS));
+            // Two nodes do the controller's chores, as when one has not noticed its successor.
+            if (regions != null) regions.tend(() -> name.endsWith("1") || name.endsWith("2"), snapshots);
             replication.start();
             fibers.start(stored::keepFresh);
             ready = true;
@@ -190,7 +192,6 @@ final class LuceneNode implements Machine {
             }
         }
 
-        /** Two nodes do the controller's chores, as when one has not noticed its successor. */
         private void pair(ShardHost host, NodeContext context) {
             SimStore link = new SimStore(site.world(), site.otherRegion(), fibers, linkFaults);
             regions = LuceneHosts.regionsOf(host, context, catalog, replication, new Bucket(fibers, _ -> link, 16_000));
@@ -198,7 +199,6 @@ final class LuceneNode implements Machine {
                 replication.onCatalog();
                 regions.onCatalog();
             }));
-            regions.tend(() -> name.endsWith("1") || name.endsWith("2"));
         }
 
         private SharedCatalog.Audience audience() {

@@ -1,5 +1,7 @@
 package io.sluice.node;
 
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.sluice.blob.PeriodicSteps;
 import io.sluice.blob.Priority;
 import io.sluice.catalog.Catalog;
@@ -10,12 +12,15 @@ import io.sluice.cluster.Layout;
 import io.sluice.id.ShardId;
 import io.sluice.membership.ClusterMember;
 import io.sluice.metrics.NodeMetrics;
+import io.sluice.region.Position;
+import io.sluice.region.Regions;
 import io.sluice.replication.Replication;
 import io.sluice.replication.cleanup.Janitor;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.publish.WriterFigures;
 import io.sluice.runtime.Fibers;
 import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,6 +118,19 @@ record Housekeeping(NodeContext node, ClusterMember cluster, CatalogService cata
             WriterFigures writer = replication.writerFigures();
             double logStretch = node.bucket().budget().logStretch();
             node.fibers().perform(() -> metrics.update(writer, logStretch));
+            node.fibers().sleep(METRICS_EVERY_MILLIS);
+        }
+    }
+
+    void tendRegionLag(Regions regions, MeterRegistry meters) {
+        AtomicLong worstMillis = new AtomicLong();
+        Gauge.builder("sluice.region.lag.seconds", () -> worstMillis.get() / 1e3)
+                .description("How far the worst shard that this node imports may be behind the leader's region")
+                .register(meters);
+        while (true) {
+            worstMillis.set(regions.importingHere().stream()
+                    .mapToLong(Position::lagMillis)
+                    .reduce(0, Math::max));
             node.fibers().sleep(METRICS_EVERY_MILLIS);
         }
     }

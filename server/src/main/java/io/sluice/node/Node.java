@@ -282,7 +282,7 @@ final class Node {
         fibers.run(replication::start).join();
         catalog.onChange(_ -> fibers.start(replication::onCatalog));
         catalog.onChange(_ -> fibers.start(regions::onCatalog));
-        regions.tend(cluster::isController);
+        regions.tend(cluster::isController, snapshots);
         fibers.start(storedCatalog::keepFresh);
         LoadWatch load = new LoadWatch(
                 fibers,
@@ -303,6 +303,7 @@ final class Node {
         NodeMetrics metrics = new NodeMetrics(meters, status::current, cluster, catalog);
         fibers.start(() -> chores.tendMetrics(metrics));
         MemoryMetrics.register(meters, ledger);
+        fibers.start(() -> chores.tendRegionLag(regions, meters));
         Readiness readiness = new Readiness(fibers, cluster, catalog, status);
         readiness.watch(fibers, new ReadinessCalls(fibers, transport, readiness::account));
         CutOffWatch reach = new CutOffWatch(

@@ -2,7 +2,6 @@ package io.sluice.tool.export;
 
 import static io.sluice.option.Arguments.require;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.client.NodeOptions;
 import io.sluice.client.Reply;
 import io.sluice.client.Request;
@@ -10,21 +9,14 @@ import io.sluice.json.RawJson;
 import io.sluice.tool.Connection;
 import io.sluice.tool.Progress;
 import io.sluice.tool.Text;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import java.util.zip.GZIPOutputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,7 +28,6 @@ import picocli.CommandLine.Parameters;
         description =
                 "Writes every document of an index in Sluice or OpenSearch as one line, with its index, id, routing key and version.")
 public final class ExportCommand implements Callable<Integer> {
-    private static final int BUFFER_BYTES = 1 << 16;
 
     @Parameters(
             index = "0",
@@ -65,25 +56,13 @@ public final class ExportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         require(batchSize >= 1, "--batch must be at least 1");
-        require(
-                !file.toString().equals("-") && (Files.notExists(file) || Files.isRegularFile(file)),
-                "FILE must be an ordinary file, since the reader of a pipe would take a part for the whole");
-        Path unfinished = Files.createTempFile(file.toAbsolutePath().getParent(), "sluice-export", ".part");
-        unfinished.toFile().deleteOnExit();
+        ExportFile exportFile = new ExportFile(file);
         try (Connection connection = Connection.open(servers)) {
             SourceIndices indices = SourceIndices.read(connection, index, isSluice(connection));
             requireAccepted(indices.losses(connection));
-            // A write that was acknowledged and not yet refreshed would be left out.
-            JsonNode refreshed = connection
-                    .call("POST", "/" + Connection.segment(index) + "/_refresh")
-                    .path("_shards");
-            if (refreshed.path("failed").asInt() > 0)
-                throw new IOException("some shards could not be refreshed: " + refreshed);
-            long exported = writeAll(connection, unfinished, indices);
-            try (FileChannel written = FileChannel.open(unfinished, StandardOpenOption.WRITE)) {
-                written.force(true);
-            }
-            Files.move(unfinished, file, StandardCopyOption.ATOMIC_MOVE);
+            indices.refresh(connection);
+            long exported = writeAll(connection, exportFile, indices);
+            exportFile.finish();
             System.out.println(Text.count(exported) + " exported");
         }
         return 0;
@@ -100,11 +79,11 @@ public final class ExportCommand implements Callable<Integer> {
     }
 
     /** A scroll cannot change the size of its pages, so it starts again if one is too large. */
-    private long writeAll(Connection connection, Path path, SourceIndices indices)
+    private long writeAll(Connection connection, ExportFile exportFile, SourceIndices indices)
             throws IOException, InterruptedException {
         for (int pageSize = batchSize; ; pageSize = Math.ceilDiv(pageSize, 4)) {
             try (Scroll scroll = new Scroll(connection.client(), index, pageSize, indices);
-                    OutputStream out = open(path);
+                    OutputStream out = exportFile.open();
                     Progress progress = new Progress()) {
                 var page = scroll.next();
                 // The name may have come to lead elsewhere just before the scroll opened.
@@ -133,18 +112,10 @@ public final class ExportCommand implements Callable<Integer> {
         return server.json().at("/version/build_type").asText().equals("sluice");
     }
 
-    private OutputStream open(Path path) throws IOException {
-        OutputStream out = Files.newOutputStream(path);
-        return new BufferedOutputStream(
-                file.toString().endsWith(".gz") ? new GZIPOutputStream(out, BUFFER_BYTES) : out, BUFFER_BYTES);
-    }
-
-    /** In JSON a line break can only stand between values, where a space means the same. */
     private byte[] line(Map<String, RawJson> hit) throws IOException {
         if (acceptsLoss) hit.putIfAbsent("_source", RawJson.of("{}"));
         Scroll.member(hit, "_source");
         hit.keySet().retainAll(Set.of("_index", "_id", "_routing", "_version", "_source"));
-        return (RawJson.object(hit).toString().replace('\n', ' ').replace('\r', ' ') + "\n")
-                .getBytes(StandardCharsets.UTF_8);
+        return ExportFile.line(RawJson.object(hit).toString());
     }
 }

@@ -37,13 +37,22 @@ final class Scroll implements AutoCloseable {
 
     /** Primaries answer, since a replica can lack what a refresh has just covered. */
     Scroll(Client client, String index, int pageSize, SourceIndices indices) {
+        this(
+                client,
+                index,
+                "preference=_primary",
+                Json.object().put("size", pageSize).put("version", true),
+                indices);
+    }
+
+    /** For the documents that a search with those parameters and that body finds. */
+    Scroll(Client client, String index, String parameters, ObjectNode search, SourceIndices indices) {
         this.client = client;
-        ObjectNode body =
-                Json.object().put("size", pageSize).put("version", true).put("sort", "_doc");
+        ObjectNode body = search.deepCopy().put("sort", "_doc");
         if (indices.hasHiddenSource()) body.put("hidden_source", true);
         this.opening = Request.of(
                 "POST",
-                "/" + Connection.segment(index) + "/_search?preference=_primary&allow_partial_search_results=false"
+                "/" + Connection.segment(index) + "/_search?" + parameters + "&allow_partial_search_results=false"
                         + "&allow_no_indices=false&scroll=" + KEEP_ALIVE
                         + (indices.hasDefaultPipeline() ? "&search_pipeline=_none" : ""),
                 body.toString());

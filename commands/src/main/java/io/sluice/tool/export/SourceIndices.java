@@ -44,6 +44,15 @@ final class SourceIndices {
         return indices;
     }
 
+    /** A write that was acknowledged and not yet refreshed would be left out. */
+    void refresh(Connection connection) throws IOException, InterruptedException {
+        JsonNode refreshed = connection
+                .call("POST", "/" + Connection.segment(expression) + "/_refresh")
+                .path("_shards");
+        if (refreshed.path("failed").asInt() > 0)
+            throw new IOException("some shards could not be refreshed: " + refreshed);
+    }
+
     /** What an export would lack, one sentence for each index. */
     List<String> losses(Connection connection) throws IOException, InterruptedException {
         if (refusal != null)

@@ -1,5 +1,6 @@
 package io.sluice.indices.health;
 
+import io.sluice.catalog.Region;
 import io.sluice.cluster.NodeStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,6 +38,13 @@ public final class Causes {
 
     private static String cause(ShardHealth shard, NodeStatus.CopyStatus copy, NodeStatus node) {
         if (copy.failure() != null) return "The local disk has failed (" + copy.failure() + ")";
+        Region region = shard.primary().index().region();
+        if (region != null && copy.awaitsPublishing() && !region.leads())
+            return switch (region.role()) {
+                case FENCED -> "Their index is fenced, since another region has taken the lead";
+                case PAUSED -> "Their index has stopped following its leader (" + region.reason() + ")";
+                default -> "Their index is behind the region that it follows";
+            };
         if (copy.awaitsPublishing() && shard.checkpointsBehind(copy) == 0)
             return "Acknowledged writes have not been published in time";
         if (node.storeFailingMillis() > STORE_FAILING_MILLIS) return "The blob store cannot be reached";

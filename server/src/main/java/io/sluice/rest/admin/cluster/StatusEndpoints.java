@@ -3,6 +3,7 @@ package io.sluice.rest.admin.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Region;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
@@ -22,9 +23,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The status page, and the one answer that it and {@code sluice status} are drawn from. */
@@ -85,12 +88,29 @@ public record StatusEndpoints(ClusterView cluster, HealthWatch watch, NodeReport
             ObjectNode out = indices.addObject()
                     .put("name", index.index().name())
                     .put("status", index.status().toString());
+            Region region = index.index().region();
+            if (region != null && region.role() != Region.Role.LEADING)
+                describe(region, index, out.putObject("region"));
             ArrayNode aliases = out.putArray("aliases");
             index.index().aliases().fieldNames().forEachRemaining(aliases::add);
             ArrayNode shards = out.putArray("shards");
             index.shards().forEach(shard -> describe(shard, shards.addObject()));
         }
         return answer;
+    }
+
+    /** The lag is the age that searches go by, on the worst shard's best copy. */
+    private static void describe(Region region, ClusterHealth index, ObjectNode out) {
+        out.put("role", region.role().name().toLowerCase(Locale.ROOT))
+                .put("leader_index", region.peer().name());
+        long lagMillis = index.shards()
+                .mapToLong(shard -> shard.copies().stream()
+                        .flatMap(copy -> Stream.ofNullable(copy.status()))
+                        .mapToLong(NodeStatus.CopyStatus::proofAgeMillis)
+                        .filter(age -> age != NodeStatus.CopyStatus.NO_PROOF)
+                        .reduce(Long.MAX_VALUE, Math::min))
+                .reduce(0, Math::max);
+        if (region.imports() && lagMillis != Long.MAX_VALUE) out.put("lag_millis", lagMillis);
     }
 
     private static void describe(Layout.Member member, @Nullable NodeStatus status, ObjectNode out) {

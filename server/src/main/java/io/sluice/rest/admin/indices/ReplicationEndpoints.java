@@ -150,6 +150,7 @@ public record ReplicationEndpoints(
                         "complete_until",
                         millis == 0 ? null : Instant.ofEpochMilli(millis).toString())
                 .put("complete_until_millis", millis == 0 ? null : millis);
+        if (!promotion.snapshot().isEmpty()) answer.put("snapshot", promotion.snapshot());
         ArrayNode shards = answer.putArray("shards");
         for (int shard = 0; shard < promotion.lastSeqNos().size(); shard++)
             shards.addObject()
@@ -170,7 +171,7 @@ public record ReplicationEndpoints(
     }
 
     /** There are no positions unless the index is imported. */
-    public static ObjectNode describe(IndexMetadata index, List<Position> shards) {
+    private static ObjectNode describe(IndexMetadata index, List<Position> shards) {
         Region region = index.region();
         ObjectNode answer = Json.object().put("status", "REPLICATION NOT IN PROGRESS");
         if (region == null) return answer;
@@ -198,6 +199,7 @@ public record ReplicationEndpoints(
                                         .orElseThrow())
                 .put("leader_alias", LEADER_ALIAS)
                 .put("leader_index", region.peer().name())
+                .put("leader_uuid", region.peer().uuid())
                 .put("follower_index", index.name());
         if (!region.imports()) return answer;
         long lag = Position.worstLagMillis(shards, index.shards());

@@ -1,0 +1,142 @@
+package io.sluice.replication;
+
+import static io.sluice.Waiting.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.launch.ClusterProcess;
+import io.sluice.launch.Script;
+import io.sluice.launch.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two clusters whose buckets share a store. {@code RegionSimulationTest} has the faults. */
+final class RegionsIT {
+    private static final String BASE = "/_plugins/_replication/";
+    private static final String FOLLOW = "{\"leader_alias\": \"leader\", \"leader_index\": \"items-1\"}";
+
+    @Order(1)
+    @RegisterExtension
+    static final TestCluster EAST = new TestCluster("--nodes=1", "--leader-bucket=west");
+
+    @Order(2)
+    @RegisterExtension
+    static final TestCluster WEST =
+            new TestCluster("--nodes=1", "--leader-bucket=sluice").adjusting(RegionsIT::inEastsStore);
+
+    private static ClusterProcess inEastsStore(ClusterProcess member) {
+        if (member.role() != ClusterProcess.Role.NODE) return member;
+        List<String> arguments = new ArrayList<>(member.arguments());
+        arguments.set(arguments.indexOf("--store-url") + 1, EAST.url("store"));
+        arguments.add("--bucket=west");
+        return new ClusterProcess(
+                member.name(),
+                member.role(),
+                0,
+                member.url(),
+                member.dataDir(),
+                member.log(),
+                arguments,
+                member.environment());
+    }
+
+    @Test
+    void aRebuildsSwitchCarriesOverWithItsTokens() {
+        EAST.call("PUT", "/books-1", "{\"settings\": {\"number_of_replicas\": 0}, \"aliases\": {\"books\": {}}}")
+                .ok();
+        WEST.call(
+                        "POST",
+                        BASE + "_autofollow",
+                        "{\"leader_alias\": \"leader\", \"name\": \"all\", \"pattern\": \"books-*\"}")
+                .ok();
+        EAST.call("PUT", "/books/_doc/1", "{}").ok();
+        EAST.call("POST", "/books-1/_rebuild/books-2", "{\"settings\": {\"number_of_shards\": 2}}")
+                .ok();
+        eventually(() -> assertThat(WEST.get("/books-2/_count").body()).contains("\"count\":1"));
+        eventually(() -> assertThat(WEST.get("/books-*/_count").body()).contains("\"count\":1"));
+        eventually(
+                () -> EAST.call("POST", "/books-1/_rebuild/books-2/_switch", "").ok());
+        String token = EAST.call("PUT", "/books/_doc/2?token=true", "{}")
+                .ok()
+                .path("token")
+                .asText();
+        assertThat(WEST.get("/books/_search?token=" + token).ok().findValuesAsText("_index"))
+                .containsExactly("books-2", "books-2");
+    }
+
+    @Test
+    void whatAForcedPromotionLeavesBehindIsExportedAndTheLeadPassesBack(@TempDir Path folder) throws IOException {
+        EAST.call("PUT", "/items-1", "{\"settings\": {\"number_of_shards\": 2, \"number_of_replicas\": 0}}")
+                .ok();
+        for (String id : List.of("kept", "repriced", "deleted", "contested")) put(EAST, id, 1);
+        WEST.call("PUT", BASE + "items-1/_start", FOLLOW).ok();
+        eventually(() -> assertThat(prices(WEST)).hasSize(4));
+        assertThat(WEST.call("PUT", "/items-1/_doc/x", "{}").status()).isEqualTo(403);
+        assertThat(WEST.get("/items-1/_doc/kept").ok().path("found").asBoolean())
+                .isTrue();
+        assertThat(WEST.get("/_cluster/status").ok().findValues("region")).anyMatch(region -> region.has("lag_millis"));
+
+        WEST.call("POST", BASE + "items-1/_pause", "{}").ok();
+        EAST.call("POST", "/items-1/_update/repriced", "{\"doc\": {\"price\": 2}}")
+                .ok();
+        put(EAST, "new", 2);
+        for (String id : List.of("deleted", "contested"))
+            EAST.call("DELETE", "/items-1/_doc/" + id + "?refresh=true", "").ok();
+        assertThat(WEST.call("POST", BASE + "items-1/_promote", "").status()).isEqualTo(409);
+        assertThat(WEST.call("POST", BASE + "items-1/_promote?force=true", "")
+                        .ok()
+                        .path("shards"))
+                .hasSize(2);
+        put(WEST, "contested", 3);
+        eventually(() -> assertThat(WEST.get(BASE + "items-1/_status")
+                        .ok()
+                        .at("/promotion/old_leader_fenced")
+                        .asBoolean())
+                .isTrue());
+        assertThat(EAST.call("PUT", "/items-1/_doc/x", "{}").body()).contains("is fenced");
+        assertThat(EAST.call("PUT", BASE + "items-1/_start", FOLLOW).status()).isEqualTo(409);
+
+        Path file = folder.resolve("left.ndjson");
+        assertThat(Script.run(
+                                "export-left-behind",
+                                "items-1",
+                                file.toString(),
+                                "--url",
+                                EAST.url(),
+                                "--new-url",
+                                WEST.url())
+                        .succeeded()
+                        .output())
+                .contains("2 written and 2 deleted");
+        EAST.call("PUT", BASE + "items-1/_start?force=true", FOLLOW).ok();
+        eventually(() ->
+                assertThat(prices(EAST)).isEqualTo(Map.of("kept", 1, "repriced", 1, "deleted", 1, "contested", 3)));
+        WEST.call("POST", "/_bulk", Files.readString(file)).ok();
+        EAST.call("POST", BASE + "items-1/_promote", "").ok();
+        assertThat(prices(EAST)).isEqualTo(Map.of("kept", 1, "repriced", 2, "new", 2, "contested", 3));
+        put(EAST, "kept", 4);
+    }
+
+    private static void put(TestCluster cluster, String id, int price) {
+        cluster.call("PUT", "/items-1/_doc/" + id, "{\"price\": " + price + "}").ok();
+    }
+
+    /** Each by its doc value, which a change in place reaches by another way than the source. */
+    private static Map<String, Integer> prices(TestCluster cluster) {
+        return cluster.get("/items-1/_search?sort=price")
+                .ok()
+                .at("/hits/hits")
+                .valueStream()
+                .collect(Collectors.toMap(
+                        hit -> hit.path("_id").asText(),
+                        hit -> hit.at("/sort/0").asInt()));
+    }
+}

@@ -1,0 +1,131 @@
+package io.sluice.tool.export;
+
+import static io.sluice.option.Arguments.require;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.client.NodeOptions;
+import io.sluice.client.Request;
+import io.sluice.json.Json;
+import io.sluice.tool.Connection;
+import io.sluice.tool.Text;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code sluice export-left-behind}. */
+@Command(
+        name = "export-left-behind",
+        description =
+                "Writes what a fenced index has and the region that was promoted by force lacks, as a body for _bulk. --url or --cluster names the old leader.")
+public final class LeftBehindCommand implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "INDEX", description = "The fenced index.")
+    private String index;
+
+    @Parameters(index = "1", paramLabel = "FILE", description = "It appears only once it is whole.")
+    private Path file;
+
+    @Option(
+            names = "--new-url",
+            split = ",",
+            paramLabel = "URL",
+            description = "The new leader's nodes. The same user logs in there, as an admin.")
+    private List<URI> newUrls = new ArrayList<>();
+
+    @Option(names = "--new-cluster", paramLabel = "DIR", description = "Or its directory, if it is local.")
+    private @Nullable Path newCluster;
+
+    @Mixin
+    private NodeOptions servers;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        require(newCluster != null || !newUrls.isEmpty(), "name the new leader with --new-url or --new-cluster");
+        ExportFile exportFile = new ExportFile(file);
+        try (Connection old = Connection.open(servers);
+                Connection leader = Connection.open(servers.forOthers(newCluster, newUrls))) {
+            JsonNode fenced = statusOf(old, index);
+            if (!fenced.path("status").asText().equals("FENCED"))
+                throw new IOException(
+                        "[" + index + "] is not fenced. The new leader does that once it reaches this region's bucket");
+            String name = fenced.path("leader_index").asText();
+            JsonNode promotion = statusOf(leader, name).path("promotion");
+            if (!uuidOf(leader, name).equals(fenced.path("leader_uuid").asText()) || promotion.isMissingNode())
+                throw new IOException("[" + name + "] at the new leader is not the index that has taken over");
+            if (!promotion.path("old_leader_fenced").asBoolean())
+                throw new IOException(
+                        "the new leader is still fencing [" + index + "]. Run this again in a few seconds");
+            export(old, leader, name, promotion, exportFile);
+        }
+        return 0;
+    }
+
+    private void export(Connection old, Connection leader, String name, JsonNode promotion, ExportFile exportFile)
+            throws IOException, InterruptedException {
+        SourceIndices.read(old, index, true).refresh(old);
+        String snapshot = promotion.path("snapshot").asText();
+        boolean restores = !snapshot.isEmpty()
+                && leader.client().callPatiently(Request.get(pathOf(snapshot))).status() != 404;
+        if (!restores && promotion.path("forced").asBoolean())
+            System.err.println(
+                    "The promotion's snapshot is missing. So a delete is left out if the new leader has written that id since.");
+        String base = restores ? "left-behind-" + Long.toHexString(System.nanoTime()) : name;
+        try (OutputStream out = exportFile.open()) {
+            if (restores) restore(leader, snapshot, base);
+            ShardDifference difference = new ShardDifference(
+                    new ShardDifference.Side(old, index, SourceIndices.read(old, index, true)),
+                    new ShardDifference.Side(leader, base, SourceIndices.read(leader, base, true)),
+                    name,
+                    out);
+            for (JsonNode shard : promotion.path("shards"))
+                difference.write(
+                        shard.path("shard").asInt(),
+                        restores ? null : shard.path("last_seq_no").asLong());
+            System.out.printf(
+                    "%s written and %s deleted documents were left behind%n",
+                    Text.count(difference.written()), Text.count(difference.deleted()));
+        } finally {
+            if (restores) leader.client().callPatiently(Request.of("DELETE", "/" + base, ""));
+        }
+        exportFile.finish();
+    }
+
+    /** It shares the index's files, so it takes little time or room. */
+    private static void restore(Connection leader, String snapshot, String as)
+            throws IOException, InterruptedException {
+        ObjectNode body = Json.object()
+                .put("rename_pattern", ".+")
+                .put("rename_replacement", as)
+                .put("include_aliases", false);
+        body.putObject("index_settings").put("number_of_replicas", 0);
+        body.putArray("ignore_index_settings")
+                .add("auto_expand_replicas")
+                .add("history.*")
+                .add("blocks.*");
+        leader.call("POST", pathOf(snapshot) + "/_restore", body.toString());
+    }
+
+    private static String pathOf(String snapshot) {
+        return "/_snapshot/bucket/" + Connection.segment(snapshot);
+    }
+
+    private static JsonNode statusOf(Connection cluster, String name) throws IOException, InterruptedException {
+        return cluster.call("GET", "/_plugins/_replication/" + Connection.segment(name) + "/_status");
+    }
+
+    private static String uuidOf(Connection cluster, String name) throws IOException, InterruptedException {
+        return cluster.call("GET", "/" + Connection.segment(name) + "/_settings")
+                .path(name)
+                .at("/settings/index/uuid")
+                .asText();
+    }
+}
