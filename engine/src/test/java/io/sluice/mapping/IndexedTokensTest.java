@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.index.document.ListedTokens;
 import io.sluice.json.Json;
 import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.mapping.analysis.AsciiChain;
 import io.sluice.mapping.field.MappedCompletion.Completion;
 import io.sluice.mapping.field.MappedText;
 import java.io.IOException;
@@ -51,10 +52,18 @@ final class IndexedTokensTest {
     private static final String SETTINGS = """
             {"analysis": {
               "filter": {"starts": {"type": "edge_ngram", "min_gram": 2, "max_gram": 12},
+                         "whole": {"type": "edge_ngram", "min_gram": 3, "max_gram": 4, "preserve_original": true},
+                         "triples": {"type": "shingle", "min_shingle_size": 3, "max_shingle_size": 4, "token_separator": "A"},
                          "alike": {"type": "synonym_graph", "synonyms": ["sofa, couch", "tv, television set"]}},
               "analyzer": {"stopped": {"type": "standard", "stopwords": ["the"]},
                            "cut": {"type": "standard", "max_token_length": 5},
                            "starts": {"tokenizer": "standard", "filter": ["lowercase", "stop", "starts"]},
+                           "folded": {"tokenizer": "standard", "filter": ["asciifolding", "lowercase"]},
+                           "cased": {"tokenizer": "standard", "filter": ["starts"]},
+                           "edges": {"tokenizer": "standard", "filter": ["lowercase", "asciifolding", "starts"]},
+                           "whole": {"tokenizer": "standard", "filter": ["lowercase", "whole"]},
+                           "triples": {"tokenizer": "standard", "filter": ["lowercase", "triples"]},
+                           "late": {"tokenizer": "standard", "filter": ["triples", "lowercase"]},
                            "pairs": {"tokenizer": "standard", "filter": ["lowercase", "shingle"]},
                            "alike": {"tokenizer": "standard", "filter": ["lowercase", "alike"]}}}}""";
 
@@ -65,6 +74,12 @@ final class IndexedTokensTest {
         "cut,false",
         "english,false",
         "starts,true",
+        "folded,true",
+        "cased,true",
+        "edges,true",
+        "whole,true",
+        "triples,true",
+        "late,true",
         "pairs,true",
         "alike,true"
     })
@@ -82,6 +97,21 @@ final class IndexedTokensTest {
                     .isEqualTo(read(analyzerOf(schema).tokenStream("text", text), GAP));
         }
         if (takesAShortcut) assertThat(listed).isGreaterThan(100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "folded,true",
+        "edges,true",
+        "whole,true",
+        "triples,true",
+        "pairs,true",
+        "starts,false",
+        "cased,false",
+        "late,false"
+    })
+    void onlyTheUsualChainsHaveAShortcutForAscii(String analyzer, boolean has) {
+        assertThat(AsciiChain.of(analyzerOf(schema(analyzer, true))) != null).isEqualTo(has);
     }
 
     @ParameterizedTest

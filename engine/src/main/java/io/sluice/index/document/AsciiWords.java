@@ -1,12 +1,13 @@
 package io.sluice.index.document;
 
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The words that the {@code standard} analyzer makes of a text in ASCII. There, Unicode's rules for word boundaries come down to
  * runs of letters, digits and underscores, which a few marks can join.
  */
-final class AsciiWords {
+public final class AsciiWords {
     /** A longer one would leave large buffers behind. */
     private static final int LONGEST_TEXT = 16 << 10;
 
@@ -40,6 +41,12 @@ final class AsciiWords {
     }
 
     private AsciiWords() {}
+
+    /** Null if the text needs the analyzer. */
+    public static @Nullable TokenList of(String text) {
+        TokenList words = new TokenList();
+        return split(text, words) ? words : null;
+    }
 
     /** Returns false if the text needs the analyzer. */
     static boolean split(String text, TokenList into) {

@@ -25,6 +25,23 @@ public final class TokenList {
         tokens = new int[INTS_FOR_A_TOKEN * expectedTokens];
     }
 
+    /** An empty list for {@link #addStartOf parts} of this one's terms. Neither may be given other terms afterwards. */
+    public TokenList withSameBytes() {
+        TokenList parts = new TokenList(used, 0);
+        parts.bytes = bytes;
+        parts.used = used;
+        return parts;
+    }
+
+    public void addStartOf(TokenList whole, int token, int length, int increment) {
+        int start = whole.tokens[INTS_FOR_A_TOKEN * token];
+        add(start, start + length, increment);
+    }
+
+    public int length(int token) {
+        return tokens[INTS_FOR_A_TOKEN * token + 1] - tokens[INTS_FOR_A_TOKEN * token];
+    }
+
     public int size() {
         return size;
     }

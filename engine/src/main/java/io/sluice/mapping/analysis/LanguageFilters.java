@@ -4,7 +4,6 @@ import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.Chain.Filter;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
-import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.ar.ArabicNormalizationFilter;
 import org.apache.lucene.analysis.bn.BengaliNormalizationFilter;
@@ -28,7 +27,7 @@ final class LanguageFilters {
 
     static Filter lowercase(JsonOptions options) {
         String language = options.text("language");
-        if (language == null) return TokenFilters.normalizing(LowerCaseFilter::new);
+        if (language == null) return TokenFilters.normalizing(AsciiChain.LOWERCASE);
         return switch (language.toLowerCase(Locale.ROOT)) {
             case "greek" -> TokenFilters.normalizing(GreekLowerCaseFilter::new);
             case "irish" -> TokenFilters.normalizing(IrishLowerCaseFilter::new);

@@ -78,7 +78,7 @@ final class TokenFilters {
                 options.flag("preserve_original", false)
                         ? new Filter(Kind.NORMALIZING, in -> new ASCIIFoldingFilter(in, true), ASCIIFoldingFilter::new)
                                 .with(Trait.MULTIPLIES)
-                        : normalizing(ASCIIFoldingFilter::new);
+                        : normalizing(AsciiChain.FOLDING);
             case "elision" -> {
                 CharArraySet given = new CharArraySet(options.words("articles"), options.flag("articles_case", false));
                 yield normalizing(
@@ -122,8 +122,8 @@ final class TokenFilters {
                 int length = options.integer("length", 10, 1, Integer.MAX_VALUE);
                 yield normalizing(in -> new TruncateTokenFilter(in, length)).with(Trait.TRUNCATES);
             }
-            case "edge_ngram" -> grams(Grams.ofEdges(options), options, EdgeNGramTokenFilter::new);
-            case "ngram" -> grams(Grams.of(options, maxNgramDiff), options, NGramTokenFilter::new);
+            case "edge_ngram" -> grams(Grams.ofEdges(options), options, true);
+            case "ngram" -> grams(Grams.of(options, maxNgramDiff), options, false);
             case "shingle" ->
                 shingle(options, maxShingleDiff)
                         .with(Trait.MULTIPLIES)
@@ -174,11 +174,13 @@ final class TokenFilters {
         TokenStream wrap(TokenStream input, int min, int max, boolean keepOriginal);
     }
 
-    private static Filter grams(Grams sizes, JsonOptions options, GramFilter cutter) {
+    private static Filter grams(Grams sizes, JsonOptions options, boolean ofEdges) {
         boolean original = options.flag("preserve_original", false);
         boolean drops = sizes.min() > 1 && !original;
-        Filter filter = other(in -> cutter.wrap(
-                        drops ? new ShortWordsFilter(in, sizes.min()) : in, sizes.min(), sizes.max(), original))
+        GramFilter cutter = ofEdges ? EdgeNGramTokenFilter::new : NGramTokenFilter::new;
+        UnaryOperator<TokenStream> wrap = in ->
+                cutter.wrap(drops ? new ShortWordsFilter(in, sizes.min()) : in, sizes.min(), sizes.max(), original);
+        Filter filter = other(ofEdges ? AsciiChain.edgeGrams(wrap, sizes, original) : wrap)
                 .with(Trait.MULTIPLIES);
         return drops ? filter.with(Trait.DROPS) : filter;
     }
@@ -200,14 +202,15 @@ final class TokenFilters {
         if (difference > maxDifference)
             throw options.error("makes " + (difference + 1) + " tokens of each word; [index.max_shingle_diff] allows "
                     + maxDifference + " more than one");
-        Filter filter = other(in -> {
+        UnaryOperator<TokenStream> wrap = in -> {
             ShingleFilter shingles = new ShingleFilter(in, min, max);
             shingles.setOutputUnigrams(unigrams);
             shingles.setOutputUnigramsIfNoShingles(unigramsIfNone);
             shingles.setTokenSeparator(separator);
             shingles.setFillerToken(filler);
             return shingles;
-        });
+        };
+        Filter filter = other(unigrams ? AsciiChain.shingles(wrap, min, max, separator) : wrap);
         if (!unigrams) filter = filter.with(Trait.JOINS_WORDS);
         return difference > 0 ? filter.with(Trait.SHINGLED) : filter;
     }

@@ -13,6 +13,7 @@ import org.apache.lucene.analysis.core.WhitespaceTokenizer;
 import org.apache.lucene.analysis.email.UAX29URLEmailTokenizer;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenizer;
 import org.apache.lucene.analysis.ngram.NGramTokenizer;
+import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.th.ThaiTokenizer;
 
@@ -49,6 +50,7 @@ final class Tokenizers {
                                 Integer.MAX_VALUE));
             case "standard" -> {
                 int length = maxTokenLength(options);
+                if (length == StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH) yield AsciiChain.STANDARD;
                 yield () -> {
                     var tokenizer = new StandardTokenizer();
                     tokenizer.setMaxTokenLength(length);

@@ -3,6 +3,7 @@ package io.sluice.mapping.field;
 import io.sluice.index.document.ListedTokens;
 import io.sluice.index.document.TokenList;
 import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.mapping.analysis.AsciiChain;
 import java.io.IOException;
 import java.util.function.Function;
 import org.apache.lucene.analysis.Analyzer;
@@ -32,7 +33,8 @@ final class IndexingAnalyzer extends AnalyzerWrapper {
         super(GLOBAL_REUSE_STRATEGY);
         this.analyzer = Analyzers.unmetered(analyzer);
         this.positionGap = positionGap;
-        this.isStandard = ListedTokens.isStandard(analyzer);
+        AsciiChain shortcut = AsciiChain.of(analyzer);
+        this.isStandard = ListedTokens.isStandard(analyzer) || (shortcut != null && shortcut.isPlain());
     }
 
     @Override

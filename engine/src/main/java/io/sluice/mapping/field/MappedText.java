@@ -6,6 +6,7 @@ import io.sluice.index.document.TokenList;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.mapping.analysis.AsciiChain;
 import io.sluice.mapping.analysis.Trait;
 import java.io.IOException;
 import java.io.StringReader;
@@ -57,6 +58,7 @@ public final class MappedText extends MappedTerms {
     }
 
     private final Analyzer analyzer;
+    private final @Nullable AsciiChain shortcut;
     private final boolean alwaysMeasured;
     private final boolean keepsTerms;
     private final int positionGap;
@@ -74,6 +76,7 @@ public final class MappedText extends MappedTerms {
         String phraseName =
                 options.text("search_quote_analyzer", analyzers.nameIfDefined("default_search_quoted", searchName));
         analyzer = analyzers.requireForIndexing(indexName, SluiceException::mapping);
+        shortcut = AsciiChain.of(analyzer);
         alwaysMeasured = Trait.METERED.isOf(analyzer) || Trait.MULTIPLIES.isOf(analyzer);
         searchAnalyzer = analyzers.requireAnalyzer(searchName, SluiceException::mapping);
         phraseAnalyzer = analyzers.requireAnalyzer(phraseName, SluiceException::mapping);
@@ -141,7 +144,8 @@ public final class MappedText extends MappedTerms {
             return;
         }
         // The standard and language analyzers cut long words, so they are spared this second pass.
-        boolean mayHaveLongTerm = text.length() > SAFE_LENGTH && !(analyzer instanceof StopwordAnalyzerBase);
+        boolean cutsWords = analyzer instanceof StopwordAnalyzerBase || (shortcut != null && shortcut.isPlain());
+        boolean mayHaveLongTerm = text.length() > SAFE_LENGTH && !cutsWords;
         boolean measured = alwaysMeasured || mayHaveLongTerm || !meter.trusts(text);
         out.add(indexingAnalyzer.field(name(), text, luceneType, measured ? measure(text, meter, _ -> {}) : null));
     }
@@ -156,8 +160,21 @@ public final class MappedText extends MappedTerms {
         out.add(terms.isEmpty() ? listing(name()) : indexingAnalyzer.field(name(), text, luceneType, tokens));
     }
 
+    private TokenList measured(TokenList tokens, String text, AnalysisMeter meter, Consumer<BytesRef> onTerm) {
+        meter.addSteps(text.length());
+        meter.addBytes(tokens.heapBytes());
+        BytesRef term = new BytesRef();
+        for (int token = 0; token < tokens.size(); token++) {
+            meter.addTerm(name(), tokens.term(token, term));
+            onTerm.accept(term);
+        }
+        return tokens;
+    }
+
     /** Returns the tokens of a short text, so that it is analyzed only once. Null if the analyzer must make them again. */
     private @Nullable TokenList measure(String text, AnalysisMeter meter, Consumer<BytesRef> onTerm) {
+        TokenList listed = shortcut == null || text.length() > LONGEST_KEPT ? null : shortcut.tokensOf(text);
+        if (listed != null) return measured(listed, text, meter, onTerm);
         meter.addText(analyzer, text.length());
         try (TokenStream tokens = IndexingAnalyzer.tokensOf(
                 analyzer, text.length(), used -> used.tokenStream(name(), meter.timed(new StringReader(text))))) {
