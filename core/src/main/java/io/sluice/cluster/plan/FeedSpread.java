@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Hands a group's primaries to its other members while a feed fills the writer, and takes them back afterwards. Those members have the
+ * Hands a group's primaries to some of its other members while a feed fills the writer, and takes them back afterwards. Those members have the
  * files already, so a move copies nothing. journal/spreading-feeds.md has the measurements.
  */
 final class FeedSpread {
@@ -37,6 +37,12 @@ final class FeedSpread {
     private static final double MOST_SEARCHED_TO_SPREAD = 0.36;
 
     private static final double MOST_SEARCHED_TO_STAY = 0.45;
+
+    /** Fewer cores than this are a client's polling, and no member is kept for them. */
+    private static final double LEAST_SEARCHED_CORES = 0.02;
+
+    /** Of the members that are kept for searches. What they cannot take goes to the replicas on the others. */
+    private static final double FULLEST_SEARCHERS = 0.75;
 
     /** A move must leave both its nodes with less than this much of what the full one had. */
     private static final double MOST_LEFT = 0.9;
@@ -144,10 +150,11 @@ final class FeedSpread {
     private boolean spread(Group group, List<ShardState> fed) {
         Map<NodeState, Double> loads = new HashMap<>();
         for (NodeState node : group.members) loads.put(node, (double) bytesOn(node, fed) / node.processors);
+        int mostWriters = mostWriters(group, fed.size());
         boolean moved = false;
         for (NodeState from : group.members) {
             if (!isFull(from, fed)) continue;
-            for (Move move; (move = bestMove(from, fed, loads)) != null; moved = true) {
+            for (Move move; (move = bestMove(from, fed, loads, mostWriters)) != null; moved = true) {
                 LOG.info("a feed fills [{}], so [{}] takes the primary of {}", from.name, move.to.name, move.shard.id);
                 loads.merge(from, (double) -bytesOf(move.shard) / from.processors, Double::sum);
                 loads.merge(move.to, (double) bytesOf(move.shard) / move.to.processors, Double::sum);
@@ -157,12 +164,31 @@ final class FeedSpread {
         return moved;
     }
 
-    private static @Nullable Move bestMove(NodeState from, List<ShardState> fed, Map<NodeState, Double> loads) {
+    /**
+     * A search on a node that is being fed waits for its cores and its collector. So enough members are kept for the searches, and
+     * also any that would not lessen the most shards that one node has.
+     */
+    private static int mostWriters(Group group, int fedShards) {
+        double cores = searchedCores(group);
+        double left =
+                cores < LEAST_SEARCHED_CORES ? 0 : cores / FULLEST_SEARCHERS - processorsOf(group.searchers.stream());
+        double each = (double) processorsOf(group.members.stream()) / group.members.size();
+        int writers = group.members.size() - (int) Math.ceil(Math.max(0, left) / each);
+        while (left > 0 && writers > 2 && Math.ceilDiv(fedShards, writers - 1) == Math.ceilDiv(fedShards, writers))
+            writers--;
+        return writers;
+    }
+
+    private static @Nullable Move bestMove(
+            NodeState from, List<ShardState> fed, Map<NodeState, Double> loads, int mostWriters) {
+        boolean mayAddWriter =
+                loads.values().stream().filter(bytes -> bytes > 0).count() < mostWriters;
         double load = loads.getOrDefault(from, 0.0);
         return fed.stream()
                 .filter(shard -> from.equals(shard.primary) && (shard.feedsOn == null || shard.feedsOn.equals(from)))
                 .flatMap(shard -> shard.goal().stream()
                         .filter(to -> mayLead(to, shard) && to.serves(shard) && !isFull(to, fed))
+                        .filter(to -> mayAddWriter || loads.getOrDefault(to, 0.0) > 0)
                         .map(to -> new Move(
                                 shard,
                                 to,
@@ -196,14 +222,20 @@ final class FeedSpread {
 
     /** Of the processors that can search the group's shards. */
     private static double searchedShare(Group group) {
-        double cores = group.shards.stream()
+        return searchedCores(group)
+                / Math.max(1, processorsOf(Stream.concat(group.members.stream(), group.searchers.stream())));
+    }
+
+    private static double searchedCores(Group group) {
+        return group.shards.stream()
                 .mapToDouble(shard -> shard.demand.searchCores)
                 .sum();
-        int processors = Stream.concat(group.members.stream(), group.searchers.stream())
-                .filter(NodeState::isPresent)
+    }
+
+    private static int processorsOf(Stream<NodeState> nodes) {
+        return nodes.filter(NodeState::isPresent)
                 .mapToInt(node -> node.processors)
                 .sum();
-        return cores / Math.max(1, processors);
     }
 
     private static long bytesOn(NodeState node, List<ShardState> fed) {

@@ -26,7 +26,7 @@ class FeedSpreadTest {
         Set<String> writer = cluster.writers();
         int downloads = cluster.bucket.downloads;
 
-        feed(5, 0.05);
+        feed(5, 0);
         cluster.run(ofSeconds(20));
         assertThat(cluster.running.keySet())
                 .allSatisfy(node -> assertThat(cluster.primariesOn(node)).hasSizeBetween(shards / 4, shards / 4 + 1));
@@ -34,7 +34,7 @@ class FeedSpreadTest {
         cluster.run(ofMinutes(5));
         assertThat(cluster.layout()).isEqualTo(spread);
 
-        feed(0.3, 0.05);
+        feed(0.3, 0);
         cluster.run(ofSeconds(20));
         assertThat(cluster.writers()).isEqualTo(writer);
         assertThat(cluster.bucket.downloads).isEqualTo(downloads);
@@ -44,18 +44,30 @@ class FeedSpreadTest {
     @Test
     void aFeedThatTheWriterKeepsUpWithMovesNothingAndNorDoesABurst() {
         Layout before = cluster.layout();
-        feed(0.9, 0.05);
+        feed(0.9, 0);
         cluster.run(ofMinutes(2));
-        feed(5, 0.05);
+        feed(5, 0);
         cluster.run(ofSeconds(4));
-        feed(0, 0.05);
+        feed(0, 0);
         cluster.run(ofMinutes(1));
         assertThat(cluster.layout()).isEqualTo(before);
     }
 
+    @ParameterizedTest
+    @CsvSource({"4,0.05,2", "6,0.05,3", "8,0.05,3", "8,0.3,2"})
+    void enoughMembersAreKeptForSearches(int shards, double searched, int writers) {
+        cluster = start(4, shards, 3, 3_000);
+        feed(0, searched);
+        cluster.run(ofMinutes(10));
+        feed(5, searched);
+        cluster.invariant = () -> assertThat(cluster.writers()).hasSizeLessThanOrEqualTo(writers);
+        cluster.run(ofMinutes(2));
+        assertThat(cluster.writers()).hasSize(writers);
+    }
+
     @Test
     void searchesComeFirst() {
-        feed(5, 0.05);
+        feed(5, 0);
         cluster.run(ofSeconds(20));
         assertThat(cluster.writers()).hasSize(4);
         feed(5, 0.6);
@@ -69,7 +81,7 @@ class FeedSpreadTest {
     void onlyAsManyGroupsSpreadAsTheCapAffords() {
         // Three groups need 54 requests a second, and each that is spread 54 more.
         cluster = start(12, 12, 3, 200);
-        feed(15, 0.05);
+        feed(15, 0);
         cluster.invariant = () -> assertThat(cluster.writers()).hasSizeLessThanOrEqualTo(6);
         cluster.run(ofMinutes(2));
         assertThat(cluster.writers()).hasSize(6);
@@ -79,18 +91,18 @@ class FeedSpreadTest {
     @Test
     void lateHandOversAreNotTakenForTheEndOfTheFeed() {
         cluster.running.keySet().forEach(node -> cluster.change(node, it -> it.backlog = true));
-        feed(5, 0.05);
+        feed(5, 0);
         for (int second = 0; second < 60 && cluster.writers().size() == 1; second++) cluster.run(ofSeconds(1));
-        feed(0, 0.05);
+        feed(0, 0);
         cluster.invariant = () -> assertThat(cluster.writers()).hasSize(4);
         cluster.run(ofSeconds(9));
-        feed(5, 0.05);
+        feed(5, 0);
         cluster.run(ofMinutes(1));
     }
 
     @Test
     void aNewControllerGoesOnWithIt() {
-        feed(5, 0.05);
+        feed(5, 0);
         cluster.run(ofSeconds(20));
         cluster.invariant = () -> assertThat(cluster.writers()).hasSize(4);
         cluster.elect(PlannedCluster.name(3), cluster.layout());
@@ -99,7 +111,7 @@ class FeedSpreadTest {
 
     @Test
     void aLostNodeOrControllerLeavesEveryShardAPrimaryAndAllAreGatheredInTheEnd() {
-        feed(5, 0.05);
+        feed(5, 0);
         cluster.run(ofSeconds(20));
         String lost = PlannedCluster.name(2);
         cluster.kill(lost);
@@ -110,7 +122,7 @@ class FeedSpreadTest {
         cluster.elect(PlannedCluster.name(1), cluster.layout());
         cluster.run(ofMinutes(1));
         assertThat(cluster.writers()).hasSize(4);
-        feed(0, 0.05);
+        feed(0, 0);
         cluster.run(ofMinutes(1));
         assertThat(cluster.writers()).hasSize(1);
     }
