@@ -26,10 +26,13 @@ final class LoadPace {
     /** A writer of one core indexes little more. */
     private static final long FED_TOGETHER_BYTES = 12 << 20;
 
-    /** The same two for a shard that is being filled with new ids, which no sale does. Hundreds that are loaded together get little each. */
-    private static final long GROWING_BYTES = 512 << 10;
+    /** The same two for a shard whose writes are mostly whole documents. Hundreds that are fed together get little each. */
+    private static final long WHOLE_BYTES = 512 << 10;
 
-    private static final long GROWING_TOGETHER_BYTES = 5 << 20;
+    private static final long WHOLE_TOGETHER_BYTES = 5 << 20;
+
+    /** Everyday updates and sales mostly change prices and stock in place, and have a third of a whole document for each such change. */
+    private static final int LEAST_WHOLE_FOR_A_CHANGE = 2;
 
     /** In periods. A bulk over many writers waits for the slowest, so such a load often stands still. */
     private static final int LONGEST_STALL = 6;
@@ -44,11 +47,14 @@ final class LoadPace {
     /** The sources that updates have had to read. Deciding those takes threads too, but makes no segments. */
     private final AtomicLong readThisPeriod = new AtomicLong();
 
-    /** Since the last {@link #LONGEST_STALL} periods in a row with less than {@link #GROWING_BYTES}. */
+    /** Since the last {@link #LONGEST_STALL} periods in a row with less than {@link #WHOLE_BYTES}. */
     private final AtomicLong createdInARow = new AtomicLong();
 
     private final AtomicLong slowPeriods = new AtomicLong();
-    private volatile boolean growing;
+    /** Each period counts half as much as the next. */
+    private final AtomicLong wholeLately = new AtomicLong();
+
+    private final AtomicLong amendedLately = new AtomicLong();
     private final AtomicLong total = new AtomicLong();
     private volatile long lastPeriod;
     private volatile long readLastPeriod;
@@ -61,6 +67,11 @@ final class LoadPace {
         thisPeriod.addAndGet(BYTES_FOR_A_DOCUMENT + sourceBytes);
         total.addAndGet(BYTES_FOR_A_DOCUMENT + sourceBytes);
         documentsInARow.incrementAndGet();
+        wholeLately.incrementAndGet();
+    }
+
+    void onAmended() {
+        amendedLately.incrementAndGet();
     }
 
     void onCreated() {
@@ -70,8 +81,10 @@ final class LoadPace {
     void tick() {
         readLastPeriod = readThisPeriod.getAndSet(0);
         lastPeriod = thisPeriod.getAndSet(0);
+        wholeLately.updateAndGet(count -> count / 2);
+        amendedLately.updateAndGet(count -> count / 2);
         if (lastPeriod < FED_BYTES) documentsInARow.set(0);
-        if (lastPeriod >= GROWING_BYTES) slowPeriods.set(0);
+        if (lastPeriod >= WHOLE_BYTES) slowPeriods.set(0);
         else if (slowPeriods.incrementAndGet() >= LONGEST_STALL) createdInARow.set(0);
     }
 
@@ -88,15 +101,15 @@ final class LoadPace {
     }
 
     /**
-     * A load slows searches, so a slow one counts only while it has brought most of the shard, or is part of a large one.
+     * A load slows searches, so a slow one is thin unless it has brought most of the shard. It counts only if its node gets enough.
      *
      * @param fedTogether the sum of {@link #fedBytes} over the node's primaries
      */
     Load load(long shardDocs, LongSupplier fedTogether) {
-        growing = 2 * createdInARow.get() >= shardDocs;
+        boolean growing = 2 * createdInARow.get() >= shardDocs;
         boolean fills = 2 * documentsInARow.get() >= shardDocs;
         if (recentBytes() >= (fills ? FILLING_BYTES : LOADING_BYTES)) return Load.FULL;
-        if (fedBytes() == 0 || fedTogether.getAsLong() < (growing ? GROWING_TOGETHER_BYTES : FED_TOGETHER_BYTES))
+        if (fedBytes() == 0 || fedTogether.getAsLong() < (isMostlyWhole() ? WHOLE_TOGETHER_BYTES : FED_TOGETHER_BYTES))
             return Load.NONE;
         return fills || growing ? Load.FULL : Load.THIN;
     }
@@ -104,7 +117,11 @@ final class LoadPace {
     /** What it has indexed lately, if that is more than everyday updates bring. */
     long fedBytes() {
         long recent = recentBytes();
-        return recent >= (growing ? GROWING_BYTES : FED_BYTES) ? recent : 0;
+        return recent >= (isMostlyWhole() ? WHOLE_BYTES : FED_BYTES) ? recent : 0;
+    }
+
+    private boolean isMostlyWhole() {
+        return wholeLately.get() >= LEAST_WHOLE_FOR_A_CHANGE * amendedLately.get();
     }
 
     /** A running total. */

@@ -189,6 +189,7 @@ final class ShardDocuments {
         Amendment amendment = new Amendment(revision.version(), revision.seqNo(), revision.term(), edits);
         writer.amend(id, place, amendment);
         unflushed.add(id, amendment);
+        pace.onAmended();
         applied(revision);
     }
 
