@@ -13,6 +13,7 @@ import io.sluice.check.judge.Limits;
 import io.sluice.check.judge.Verdict;
 import io.sluice.check.load.Http;
 import io.sluice.check.load.Load;
+import io.sluice.check.load.Refeed;
 import io.sluice.json.Json;
 import io.sluice.launch.PortBlock;
 import java.io.IOException;
@@ -75,6 +76,11 @@ public final class CheckCommand implements Callable<Integer> {
                     "Run the nodes without the optimizing compiler. That spares cores, and misses bugs of its making.")
     private boolean quickCompiler;
 
+    @Option(
+            names = "--feed",
+            description = "Also feed an index at full speed, so that primaries are spread. It needs about ten cores.")
+    private boolean feed;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         load.validate();
@@ -121,12 +127,15 @@ public final class CheckCommand implements Callable<Integer> {
                         "--store-arg=--seed=" + load.seed),
                 kinds);
         Load clients = new Load("check", history, rig.nodes(), load.shards);
+        Refeed refeed = feed ? new Refeed(history, rig.nodes()) : null;
+        if (refeed != null) refeed.start();
         say("load and faults for " + load.duration.toSeconds() + " s");
         try (Faults _ = new Faults(rig, kinds, load.seed, CheckCommand::say)) {
             clients.run(load.seed, load.rate, load.duration);
         }
         say("healed; waiting for recovery");
         rig.reviveCrashed();
+        if (refeed != null) say(refeed.audit());
         clients.audit();
         clients.outwaitLostViews();
     }

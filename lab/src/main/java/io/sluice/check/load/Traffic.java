@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** Draws the mix of requests. The ids are few, so that clients collide and one search can read a whole shard. */
 final class Traffic {
     private static final int IDS_OF_EACH_KIND = 30;
+
+    /** Those of one more would pass the limit on an answer, at the checker's heap. */
+    private static final int MOST_SHARDS_WITH_LARGE_DOCUMENTS = 3;
+
     private static final int STALEST_VERSION_MILLIS = 20_000;
     private static final int USUAL_QUESTIONS = 24;
     private static final int LONGEST_HOLD_MILLIS = 12_000;
@@ -120,13 +124,10 @@ final class Traffic {
         List<Shard> shards = pinned || random.nextBoolean() ? List.of(any(index, random)) : index;
         long maxStalenessMillis = anyStaleness(random);
         Seen seen = random.nextInt(5) == 0 ? client.lastSeen() : Seen.NOTHING;
+        boolean large = random.nextInt(100) == 0;
+        if (large) shards = shards.subList(0, Math.min(shards.size(), MOST_SHARDS_WITH_LARGE_DOCUMENTS));
         Query query = new Query(
-                shards.stream().map(Shard::name).toList(),
-                onlyNode,
-                random.nextInt(100) == 0,
-                maxStalenessMillis,
-                seen.seqNos(),
-                false);
+                shards.stream().map(Shard::name).toList(), onlyNode, large, maxStalenessMillis, seen.seqNos(), false);
         searcher.search(node, shards, query, seen.token());
     }
 
