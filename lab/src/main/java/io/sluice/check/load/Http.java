@@ -64,7 +64,7 @@ public final class Http {
 
         /** The call with the outcome of one item of a bulk, if the bulk was answered. */
         Call callOfItem(int position) {
-            return ok() ? part(item(position)).call() : call;
+            return ok() || body.has("items") ? part(item(position)).call() : call;
         }
 
         /** One of the answers that it holds, which has a status of its own. */

@@ -147,13 +147,18 @@ final class WriteEndpoints {
             @Nullable Token token,
             MemoryClaim memory) {
         long tookMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        SluiceException ofWhole = failureOfWhole(writes);
         DocumentAnswers.Fields fields = out -> {
+            if (ofWhole != null) {
+                out.writePOJOField("error", Errors.body(ofWhole).get("error"));
+                out.writeNumberField("status", ofWhole.status());
+            }
             out.writeNumberField("took", tookMillis);
             out.writeBooleanField("errors", writes.stream().anyMatch(write -> write.error() != null));
             out.writeArrayFieldStart("items");
             for (WriteRequest write : writes) writeItem(out, write, forcedRefresh);
             out.writeEndArray();
-            return 200;
+            return ofWhole == null ? 200 : ofWhole.status();
         };
         RestResponse answer = BulkClaim.coversAnswerTwice(writes.size())
                 ? DocumentAnswers.object(memory, token, fields)
@@ -162,6 +167,25 @@ final class WriteEndpoints {
                 .map(WriteRequest::error)
                 .mapToInt(error -> error == null ? 200 : error.status())
                 .toArray());
+    }
+
+    /**
+     * Sinks and clients send a bulk again if it gets a 503, but many give up for good if one of its items does. So a bulk that has
+     * achieved nothing fails as a whole, unless sending it twice could do harm.
+     */
+    static @Nullable SluiceException failureOfWhole(List<WriteRequest> writes) {
+        boolean unavailable = false;
+        for (WriteRequest write : writes) {
+            SluiceException error = write.error();
+            if (error == null || write.wasSaved() || !write.isRepeatable()) return null;
+            unavailable |= error.status() == 503;
+        }
+        return unavailable
+                ? new SluiceException(
+                        503,
+                        "unavailable_shards_exception",
+                        "no write of this bulk was acknowledged, and some may have been saved. Send it again")
+                : null;
     }
 
     private static void writeItem(JsonGenerator out, WriteRequest write, boolean forcedRefresh) throws IOException {

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +49,29 @@ class WriteRequestTest {
                 .hasMessageContaining("was saved")
                 .extracting("status")
                 .isEqualTo(500);
+    }
+
+    @Test
+    void aBulkFailsAsAWholeOnlyIfItAchievedNothingAndIsSafeToRepeat() {
+        Outcome inDoubt = new Outcome.Failed(new SluiceException(503, "unavailable_shards_exception", "no answer"));
+        Outcome refused = new Outcome.Failed(SluiceException.rejected("full"));
+        Outcome saved = new Outcome.Written(Outcome.Result.CREATED, new Revision(1, 1, 1), null);
+        assertThat(WriteEndpoints.failureOfWhole(List.of(item("a", refused), item("b", inDoubt))))
+                .extracting("status")
+                .isEqualTo(503);
+        for (WriteRequest other : List.of(item("a", saved), item(null, inDoubt)))
+            assertThat(WriteEndpoints.failureOfWhole(List.of(item("b", inDoubt), other)))
+                    .isNull();
+        assertThat(WriteEndpoints.failureOfWhole(List.of(item("a", refused)))).isNull();
+    }
+
+    private static WriteRequest item(@Nullable String id, Outcome outcome) {
+        WriteRequest write = new WriteRequest(WriteRequest.Verb.INDEX, MemoryClaim.uncounted());
+        write.index = "items";
+        write.id = id;
+        write.finish(RawJson.of(new byte[] {'{', '}'}));
+        write.outcome = outcome;
+        return write;
     }
 
     @Test
