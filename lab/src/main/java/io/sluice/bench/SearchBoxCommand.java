@@ -14,6 +14,7 @@ import io.sluice.bench.shop.ShopWrite;
 import io.sluice.bench.shop.Shoppers;
 import io.sluice.bench.shop.model.SeenSearch;
 import io.sluice.bench.shop.model.ShopModel;
+import io.sluice.bench.traffic.Part;
 import io.sluice.bench.traffic.Seeds;
 import io.sluice.client.Client;
 import io.sluice.client.NodeOptions;
@@ -59,6 +60,12 @@ final class SearchBoxCommand implements Callable<Integer> {
 
     @Option(names = "--load-threads", description = "Bulks of a thousand listings that are under way at once.")
     private int loadThreads = ShopIndex.LOAD_THREADS;
+
+    @Option(
+            names = "--part",
+            paramLabel = "I/N",
+            description = "Load only this part. The first makes the index, and ends last.")
+    private String part = "1/1";
 
     @Option(names = "--load-only", description = "Load and age the index, then stop.")
     private boolean loadOnly;
@@ -143,6 +150,10 @@ final class SearchBoxCommand implements Callable<Integer> {
         ServerSampler sampler =
                 new ServerSampler(new Client(vertx, List.of(), servers.access()), admin, servers.cluster());
         ShopIndex index = new ShopIndex(admin, name);
+        if (part().index() > 0) {
+            helpToLoad(index);
+            return 0;
+        }
         Making making = reuse ? index.findLoaded() : load(index, sampler);
         ShopCatalog catalog = new ShopCatalog(shop.goods(making.seed()), making.seed(), making.items());
         require(
@@ -176,6 +187,7 @@ final class SearchBoxCommand implements Callable<Integer> {
         require(updates >= 0 && updates * seconds() <= 1e7, "--updates must be from 0 to 10,000,000 in the whole run");
         require(oneOf >= 1 && mostWaiting >= 1, "--one-of and --most-waiting must be at least 1");
         require(loadThreads >= 1 && loadThreads <= 1_000, "--load-threads must be from 1 to 1,000");
+        require(part().count() == 1 || (loadOnly && !reuse), "--part needs --load-only, without --reuse");
         require(slowness() >= 1 && slowness() <= 100, "--slower must be from 1 to 100");
         require(duration.toSeconds() >= 1, "--duration must be at least a second");
     }
@@ -186,16 +198,35 @@ final class SearchBoxCommand implements Callable<Integer> {
         Making making = new Making(catalog.goods().fingerprint(), shop.seed, shop.items, shop.shards, -1, -1, 0);
         index.createReady(shop.definition(), replicas, making);
         PatientBulks<ShopWrite> bulks = index.bulks(catalog);
-        report.add(
-                "load",
-                index.measure(
-                        shop.items,
-                        () -> ShopIndex.load(shop.items, ShopWrite::load, bulks, loadThreads),
-                        sampler,
-                        mergeWait));
-        making = making.withWrites(0, 0, bulks.doubled());
+        ShopIndex.Writing loading = () -> {
+            loadPart(bulks);
+            if (part().count() > 1) index.awaitListings(shop.items);
+        };
+        report.add("load", index.measure(shop.items, loading, sampler, mergeWait));
+        // What the other parts sent twice shows only as deleted documents.
+        long others =
+                part().count() == 1 ? 0 : index.primaries().at("/docs/deleted").asLong();
+        making = making.withWrites(0, 0, bulks.doubled() + others);
         index.note(making);
         return making;
+    }
+
+    private void helpToLoad(ShopIndex index) throws IOException, InterruptedException, ExecutionException {
+        Making making = index.find()
+                .filter(found -> found.written() < 0 && found.items() == shop.items && found.seed() == shop.seed)
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "start the first part before the others, with the same --items and --seed"));
+        loadPart(index.bulks(new ShopCatalog(shop.goods(making.seed()), making.seed(), making.items())));
+    }
+
+    private void loadPart(PatientBulks<ShopWrite> bulks) throws InterruptedException, ExecutionException {
+        int first = (int) ((long) shop.items * part().index() / part().count());
+        int end = (int) ((long) shop.items * (part().index() + 1) / part().count());
+        ShopIndex.load(end - first, (from, to) -> ShopWrite.load(first + from, first + to), bulks, loadThreads);
+    }
+
+    private Part part() {
+        return Part.parse(part);
     }
 
     private ShopPhase.Venue venue(Loop loop, ShopCatalog catalog, Making making, ServerSampler sampler) {

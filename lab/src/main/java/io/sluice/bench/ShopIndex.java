@@ -166,6 +166,18 @@ record ShopIndex(Client client, String name) {
         call("POST", "/_refresh", "");
     }
 
+    /** For what other processes load. It fails once no listing has come for five minutes. */
+    void awaitListings(long count) throws IOException, InterruptedException {
+        long most = 0;
+        for (Instant grew = Instant.now(); most < count; Thread.sleep(1_000)) {
+            long now = primaries().at("/docs/count").asLong();
+            if (now > most) grew = Instant.now();
+            most = Math.max(most, now);
+            if (Instant.now().isAfter(grew.plus(Duration.ofMinutes(5))))
+                throw new IOException("only " + most + " of " + count + " listings have come; has a part failed?");
+        }
+    }
+
     /** Returns once no merge has run for that long. */
     void awaitMerges(Duration quiet) throws IOException, InterruptedException {
         for (Instant busy = Instant.now(); Instant.now().isBefore(busy.plus(quiet)); Thread.sleep(1_000)) {
