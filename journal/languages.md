@@ -18,4 +18,4 @@ The decompounder lists all the parts of a token before a meter sees the first. S
 
 ## What is missing
 
-Our registry had no 10.6.0 of `lucene-analysis-kuromoji`, `-nori`, `-stempel` and `-morfologik`. We did not mix in modules of an older Lucene, which supports no such mix. [A patch](patches/more-languages.patch) has their steps, tests and manual. **It was never compiled or run.**
+Our registry had no 10.6.0 of `lucene-analysis-kuromoji`, `-nori`, `-stempel` and `-morfologik`. The registry's later list of what it serves has none of the four either. We did not mix in modules of an older Lucene, which supports no such mix. [A patch](patches/more-languages.patch) has their steps, tests and manual. **It was never compiled or run.**

@@ -170,6 +170,11 @@ public final class JsonOptions {
         if (changed != null) changed.remove(name);
     }
 
+    /** The whole object, which must not be changed. This reads none of it. */
+    public JsonNode given() {
+        return node;
+    }
+
     /** The single values read so far that differ from their fallbacks. Callers may add to it. */
     public ObjectNode changed() {
         return Objects.requireNonNull(changed);

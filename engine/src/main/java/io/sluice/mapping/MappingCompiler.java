@@ -53,6 +53,9 @@ final class MappingCompiler {
     private SourceFilter shownSource = SourceFilter.ALL;
     private int count;
 
+    /** How many of the nested objects around the field at hand are included in a parent. */
+    private int including;
+
     MappingCompiler(IndexRules rules) {
         this.rules = rules;
     }
@@ -159,7 +162,10 @@ final class MappingCompiler {
         options.changed().put("type", "nested");
         var nesting = new MappedObject.Nesting(
                 options.flag("include_in_parent", false), options.flag("include_in_root", false));
+        int included = nesting.inParent() || nesting.inRoot() ? 1 : 0;
+        including += included;
         MappedObject object = object(name + ".", options, inherited, nesting);
+        including -= included;
         nested.put(name, object);
         if (nested.size() > rules.maxNestedFields())
             throw SluiceException.illegalArgument(
@@ -178,14 +184,15 @@ final class MappingCompiler {
         sorted(subfieldDefinitions).forEach((key, child) -> {
             if (key.isBlank() || key.contains("."))
                 throw options.error("has a subfield whose name is empty or has a dot: [" + key + "]");
-            subfields.add(field(name + "." + key, child, true));
-            options.changed()
-                    .withObjectProperty("fields")
-                    .set(key, subfields.getLast().definition());
+            MappedField subfield = field(name + "." + key, child, true);
+            subfields.add(subfield);
+            // Those that its type implies get the same values.
+            subfields.addAll(subfield.subfields());
+            options.changed().withObjectProperty("fields").set(key, subfield.definition());
         });
         MappedField field;
         try {
-            field = new FieldSpec(name, type, options, rules, subfields).create();
+            field = new FieldSpec(name, type, options, rules, subfields, including > 0).create();
             field.index(JsonToken.VALUE_NULL, "", new ArrayList<>());
         } catch (IllegalArgumentException e) {
             throw options.error("has an invalid [format] or [null_value]: " + e.getMessage());
@@ -195,6 +202,12 @@ final class MappingCompiler {
         // The canonical mapping has a decimal's null value as a number, however it was written.
         if (field.isDecimal()) options.number("null_value", Double.NaN);
         fields.put(name, field);
+        for (MappedField subfield : field.subfields()) {
+            MappedField known = fields.putIfAbsent(subfield.name(), subfield);
+            if (known == null) count();
+            else if (!known.equals(subfield))
+                throw options.error("has the subfield [" + subfield.name() + "] by its type already");
+        }
         return field;
     }
 

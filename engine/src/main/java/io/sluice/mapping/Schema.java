@@ -175,7 +175,8 @@ public final class Schema {
     /** Where a source has the field's values. A multi-field such as {@code title.keyword} has its parent's. */
     public String sourcePath(MappedField field) {
         String parent = field.name().substring(0, Math.max(0, field.name().lastIndexOf('.')));
-        return fields.containsKey(parent) ? parent : field.name();
+        MappedField outer = fields.get(parent);
+        return outer == null ? field.name() : sourcePath(outer);
     }
 
     /** Its own {@link #sourcePath}, and those of the fields that {@code copy_to} fills it from. */

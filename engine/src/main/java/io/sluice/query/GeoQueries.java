@@ -4,21 +4,32 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.field.DistanceUnit;
 import io.sluice.mapping.field.GeoPoint;
+import io.sluice.mapping.field.GeoShape;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
+import io.sluice.mapping.field.MappedGeoShape;
 import io.sluice.query.limit.QueryScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.document.LatLonPoint;
+import org.apache.lucene.document.LatLonShape;
+import org.apache.lucene.document.ShapeField.QueryRelation;
+import org.apache.lucene.geo.Circle;
+import org.apache.lucene.geo.LatLonGeometry;
 import org.apache.lucene.geo.Polygon;
+import org.apache.lucene.geo.Rectangle;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
 
-/** The queries that find places. */
+/** The queries that find places and shapes. */
 record GeoQueries(QueryScope scope) {
     private static final Set<String> OPTIONS =
             Set.of("boost", "_name", "distance", "distance_type", "validation_method", "ignore_unmapped", "type");
@@ -44,7 +55,11 @@ record GeoQueries(QueryScope scope) {
         options.choice("distance_type", DistanceType.ARC);
         String values =
                 scope.field(name) instanceof MappedGeoPoint places && places.isSortable() ? places.sortField() : null;
-        return on(name, options, new DistanceQuery(name, values, centre, metres));
+        return on(
+                name,
+                options,
+                new DistanceQuery(name, values, centre, metres),
+                () -> new Circle(centre.latitude(), centre.longitude(), metres));
     }
 
     /** A box whose left side is east of its right side crosses the date line. */
@@ -72,11 +87,9 @@ record GeoQueries(QueryScope scope) {
                 name,
                 options,
                 LatLonPoint.newBoxQuery(
-                        name,
-                        bottomRight.latitude(),
-                        topLeft.latitude(),
-                        topLeft.longitude(),
-                        bottomRight.longitude()));
+                        name, bottomRight.latitude(), topLeft.latitude(), topLeft.longitude(), bottomRight.longitude()),
+                () -> new Rectangle(
+                        bottomRight.latitude(), topLeft.latitude(), topLeft.longitude(), bottomRight.longitude()));
     }
 
     /** Its last point is joined to its first. */
@@ -92,7 +105,37 @@ record GeoQueries(QueryScope scope) {
         var polygon = new Polygon(
                 corners.stream().mapToDouble(GeoPoint::latitude).toArray(),
                 corners.stream().mapToDouble(GeoPoint::longitude).toArray());
-        return on(name, options, LatLonPoint.newPolygonQuery(name, polygon));
+        return on(name, options, LatLonPoint.newPolygonQuery(name, polygon), () -> polygon);
+    }
+
+    Query shape(JsonNode body, JsonOptions options) {
+        String name = fieldName(body, options);
+        JsonOptions asked = QueryScope.options(options.require(name), "geo_shape");
+        if (asked.get("indexed_shape") != null)
+            throw asked.error("does not support [indexed_shape]; give the [shape] itself");
+        LatLonGeometry[] parts = partsOf(asked.require("shape"));
+        QueryRelation relation = asked.choice("relation", QueryRelation.INTERSECTS);
+        asked.finish();
+        MappedField field = placesOrShapes(name, options);
+        if (field == null || parts.length == 0) return MatchNoDocsQuery.INSTANCE;
+        // Lucene asks about each part by itself.
+        for (int i = 1; relation == QueryRelation.CONTAINS && i < parts.length; i++) scope.countClause();
+        Query related = field instanceof MappedGeoShape
+                ? LatLonShape.newGeometryQuery(name, relation, parts)
+                : LatLonPoint.newGeometryQuery(name, relation, parts);
+        // As in OpenSearch, it scores nothing.
+        return new BooleanQuery.Builder()
+                .add(related, BooleanClause.Occur.FILTER)
+                .build();
+    }
+
+    /** Only a query may have a circle. */
+    private static LatLonGeometry[] partsOf(JsonNode shape) {
+        if (!shape.path("type").asText().equalsIgnoreCase("circle"))
+            return GeoShape.parse(shape).parts().toArray(LatLonGeometry[]::new);
+        JsonOptions circle = QueryScope.options(shape, "geo_shape");
+        GeoPoint centre = GeoPoint.parse(circle.require("coordinates"));
+        return new LatLonGeometry[] {new Circle(centre.latitude(), centre.longitude(), metres(circle, "radius"))};
     }
 
     private static double side(JsonOptions box, String name) {
@@ -126,14 +169,24 @@ record GeoQueries(QueryScope scope) {
         return metres;
     }
 
-    private Query on(String name, JsonOptions options, Query query) {
+    /** A shape matches if it meets the area. */
+    private Query on(String name, JsonOptions options, Query ofPlaces, Supplier<LatLonGeometry> area) {
+        return switch (placesOrShapes(name, options)) {
+            case null -> MatchNoDocsQuery.INSTANCE;
+            case MappedGeoShape _ -> LatLonShape.newGeometryQuery(name, QueryRelation.INTERSECTS, area.get());
+            default -> ofPlaces;
+        };
+    }
+
+    /** Null if it is unmapped, and may be. */
+    private @Nullable MappedField placesOrShapes(String name, JsonOptions options) {
         scope.countClause();
         if (!options.text("validation_method", "strict").equalsIgnoreCase("strict"))
             throw options.invalid("validation_method", "is supported only as [strict]");
         boolean ignoreUnmapped = options.flag("ignore_unmapped", false);
         MappedField field = scope.field(name);
-        if (field instanceof MappedGeoPoint) return query;
-        if (field == null && ignoreUnmapped) return MatchNoDocsQuery.INSTANCE;
-        throw QueryScope.failure("failed to find geo_point field [" + name + "]");
+        if (field instanceof MappedGeoPoint || field instanceof MappedGeoShape || (field == null && ignoreUnmapped))
+            return field;
+        throw QueryScope.failure("failed to find geo_point field [" + name + "], or a geo_shape of that name");
     }
 }

@@ -14,7 +14,7 @@ import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 
-/** Reads the options of the {@code match} queries and {@code multi_match}. */
+/** Reads the options of the {@code match} queries, {@code multi_match} and {@code combined_fields}. */
 final class MatchQueries {
     private enum ZeroTerms {
         NONE,
@@ -35,6 +35,26 @@ final class MatchQueries {
         return compile(scope, type, FieldWeights.read(scope, "multi_match", options), tieBreaker, options);
     }
 
+    static Query combinedFields(QueryScope scope, JsonOptions options) {
+        String text = QueryScope.text(options);
+        options.require("fields");
+        options.onlyDefault("lenient", "false");
+        options.onlyDefault("auto_generate_synonyms_phrase_query", "false");
+        FieldWeights fields = FieldWeights.read(scope, "combined_fields", options);
+        String minimum = options.text("minimum_should_match");
+        Query ifNoTerms = ifNoTerms(options);
+        Query words =
+                TextMatcher.read(scope, options, "operator", false, null, 0).combined(fields, text);
+        if (fields.boosts().isEmpty()) return MatchNoDocsQuery.INSTANCE;
+        return words == null ? ifNoTerms : MinimumShouldMatch.apply(words, minimum);
+    }
+
+    private static Query ifNoTerms(JsonOptions options) {
+        return options.choice("zero_terms_query", ZeroTerms.NONE) == ZeroTerms.ALL
+                ? MatchAllDocsQuery.INSTANCE
+                : MatchNoDocsQuery.INSTANCE;
+    }
+
     private static Query compile(
             QueryScope scope, MatchType type, FieldWeights fields, float tieBreaker, JsonOptions options) {
         String text = QueryScope.text(options);
@@ -52,8 +72,7 @@ final class MatchQueries {
                 distance == null ? null : limits.withDistance(distance),
                 limits.maxExpansions());
         UnaryOperator<Query> requirement = requirement(type, options);
-        ZeroTerms zeroTerms = options.choice("zero_terms_query", ZeroTerms.NONE);
-        Query ifNoTerms = zeroTerms == ZeroTerms.ALL ? MatchAllDocsQuery.INSTANCE : MatchNoDocsQuery.INSTANCE;
+        Query ifNoTerms = ifNoTerms(options);
         return Queries.best(
                 matcher.match(
                         type,

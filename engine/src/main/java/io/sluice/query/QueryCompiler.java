@@ -126,6 +126,10 @@ public final class QueryCompiler {
             case "geo_distance" -> boosted(type, body, options -> new GeoQueries(scope).distance(body, options));
             case "geo_bounding_box" -> boosted(type, body, options -> new GeoQueries(scope).boundingBox(body, options));
             case "geo_polygon" -> boosted(type, body, options -> new GeoQueries(scope).polygon(body, options));
+            case "geo_shape" -> boosted(type, body, options -> new GeoQueries(scope).shape(body, options));
+            case "distance_feature" ->
+                boosted(type, body, new ScoreFunctionParser(this, scope, nested)::distanceFeature);
+            case "terms_set" -> onField(type, body, null, new TermsSetParser(scope, nested)::parse);
             case "term" -> onField(type, body, "value", new TermQueries(scope)::term);
             case "knn" -> onField(type, body, null, this::knn);
             case "range" -> onField(type, body, null, new TermQueries(scope)::range);
@@ -143,6 +147,7 @@ public final class QueryCompiler {
             case "match_phrase_prefix" -> match(type, body, MatchType.PHRASE_PREFIX);
             case "match_bool_prefix" -> match(type, body, MatchType.BOOL_PREFIX);
             case "multi_match" -> boosted(type, body, options -> MatchQueries.multiMatch(scope, options));
+            case "combined_fields" -> boosted(type, body, options -> MatchQueries.combinedFields(scope, options));
             case "simple_query_string" -> boosted(type, body, options -> SimpleQueryString.compile(scope, options));
             case "query_string" -> boosted(type, body, options -> QueryString.compile(scope, options));
             case "hybrid" ->
@@ -172,13 +177,21 @@ public final class QueryCompiler {
             if (required.isEmpty() && optional.isEmpty()) builder.add(query(clause), Occur.FILTER);
             else builder.add(FilterClause.of(query(clause)));
         }
-        for (JsonNode clause : optional) builder.add(query(clause), Occur.SHOULD);
+        String minimum = options.text("minimum_should_match");
+        boolean onlyScore = !optional.isEmpty()
+                && minimum == null
+                && !(required.isEmpty() && options.list("filter").isEmpty());
+        var bonus = new NearnessBonus();
+        for (JsonNode clause : optional) {
+            Query compiled = query(clause);
+            if (!onlyScore || !bonus.takes(clause, compiled)) builder.add(compiled, Occur.SHOULD);
+        }
         for (JsonNode clause : options.list("must_not")) builder.add(query(clause), Occur.MUST_NOT);
         BooleanQuery all = builder.build();
-        Query query = MinimumShouldMatch.apply(all, options.text("minimum_should_match"));
+        Query query = MinimumShouldMatch.apply(all, minimum);
         boolean adjust = options.flag("adjust_pure_negative", true);
         if (all.clauses().isEmpty()) return leaf(MatchAllDocsQuery.INSTANCE);
-        return adjust ? Queries.allowingOnlyNegatives(query) : query;
+        return bonus.addedTo(adjust ? Queries.allowingOnlyNegatives(query) : query);
     }
 
     private Query script(JsonOptions options) {

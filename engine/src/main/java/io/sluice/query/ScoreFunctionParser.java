@@ -3,7 +3,9 @@ package io.sluice.query;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.json.JsonOptions;
+import io.sluice.json.TimeValues;
 import io.sluice.mapping.field.GeoPoint;
+import io.sluice.mapping.field.MappedDate;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.mapping.field.MappedVector;
@@ -23,16 +25,18 @@ import io.sluice.script.Purpose;
 import io.sluice.script.Script;
 import io.sluice.vector.Space;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a {@code function_score} query. */
+/** Reads a {@code function_score} query, and those that come to one. */
 record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope, NestedQueries nested) {
     Query functionScore(JsonOptions options) {
         JsonNode inner = options.get("query");
@@ -81,6 +85,35 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope, NestedQueri
                 true);
     }
 
+    /** Every document with a value matches, and scores one half at the pivot. */
+    Query distanceFeature(JsonOptions options) {
+        String name = options.requireText("field");
+        JsonNode origin = options.require("origin");
+        JsonNode pivot = options.require("pivot");
+        scope.countClause();
+        MappedField field = scope.field(name);
+        if (field == null) return MatchNoDocsQuery.INSTANCE;
+        ScoreFunction nearness;
+        double scale;
+        if (field instanceof MappedGeoPoint places) {
+            scale = GeoQueries.metres(options, "pivot");
+            nearness = new DistanceDecay(places, Curve.PIVOT, GeoPoint.parse(origin), 0, scale, 0.5);
+        } else if (field instanceof MappedDate dates) {
+            scale = (double) TimeValues.parse("pivot", pivot.asText()).toMillis();
+            long instant = origin.isNumber() ? origin.asLong() : dates.lastInstantOf(origin.asText(), scope::now);
+            nearness = new ScoreFunction.Decay(numeric(name), Curve.PIVOT, (double) instant, 0, scale, 0.5);
+        } else {
+            throw QueryScope.failure("[distance_feature] needs a date or a geo_point, and not " + field);
+        }
+        if (!(scale > 0)) throw options.invalid("pivot", "must be greater than zero");
+        var scoring = new Scoring(
+                List.of(new Scoring.Part(null, nearness, 1)),
+                Scoring.Fold.FIRST,
+                Scoring.Blend.MULTIPLY,
+                Float.POSITIVE_INFINITY);
+        return new FunctionScoreQuery(new ConstantScoreQuery(field.existsQuery()), scoring, Float.NEGATIVE_INFINITY);
+    }
+
     private ScoreFunction knnScore(JsonOptions script) {
         if (!script.requireText("source").equals("knn_score"))
             throw script.invalid("source", "must be [knn_score] in the language [knn]");
@@ -124,7 +157,7 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope, NestedQueri
         }
         JsonNode random = options.get("random_score");
         if (random != null) functions.add(random(QueryScope.options(random, "random_score")));
-        for (Curve curve : Curve.values()) {
+        for (Curve curve : EnumSet.range(Curve.GAUSS, Curve.LINEAR)) {
             String name = curve.name().toLowerCase(Locale.ROOT);
             JsonNode decay = options.get(name);
             if (decay != null) functions.add(decay(curve, decay, QueryScope.options(decay, name)));

@@ -5,6 +5,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.field.Bounds;
 import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedRange;
 import io.sluice.mapping.field.MappedTerms;
 import io.sluice.mapping.field.OptionalLimit;
 import io.sluice.query.clause.Queries;
@@ -26,12 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The queries that look for values as they are given, with no analysis. */
 record TermQueries(QueryScope scope) {
-    /** These differ only for fields whose values are ranges, and there are none. */
-    private enum Relation {
-        INTERSECTS,
-        WITHIN,
-        CONTAINS
-    }
 
     Query term(String name, JsonOptions options) {
         String value = options.requireText("value");
@@ -72,8 +67,10 @@ record TermQueries(QueryScope scope) {
                 includeTo,
                 options.text("format"),
                 options.text("time_zone"));
-        options.choice("relation", Relation.INTERSECTS);
+        MappedRange.Relation relation = options.choice("relation", MappedRange.Relation.INTERSECTS);
         if (bounds.from() == null && bounds.to() == null) return exists(name);
+        if (scope.field(name) instanceof MappedRange spans)
+            return on(name, _ -> spans.rangeQuery(bounds, relation, scope::now));
         return on(name, field -> field.rangeQuery(bounds, scope::now));
     }
 

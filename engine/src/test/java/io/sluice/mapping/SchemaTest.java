@@ -64,7 +64,7 @@ class SchemaTest {
             {'title': {'type': 'text', 'fields': {'raw': {'type': 'keyword', 'doc_values': false}}}} | illegal_argument | [doc_values]
             {'blob': {'enabled': true}}                                   | illegal_argument | [enabled]
             {'': {'type': 'long'}}                                        | illegal_argument | empty
-            {'x': {'type': 'geo_shape'}}                                  | mapper_parsing   | [geo_shape]
+            {'x': {'type': 'xy_shape'}}                                   | mapper_parsing   | [xy_shape]
             {'x': {'type': 'long', 'colour': 1}}                          | mapper_parsing   | [colour]
             {'x': {'type': 'text', 'similarity': 'flat'}} | mapper_parsing | [flat]
             {'x': {'type': 'text', 'analyzer': 'klingon'}}                | mapper_parsing   | [klingon]

@@ -215,7 +215,7 @@ class AnswerShapeTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {'highlight':{'type':'fvh'}} | [type] of [highlight]
-            {'query':{'geo_shape':{}}} | geo_shape
+            {'query':{'xy_shape':{}}} | xy_shape
             {'from':9999,'size':2} | Result window is too large
             {'size':-1} | [size] parameter cannot be negative
             {'size':'many'} | [size]

@@ -261,11 +261,8 @@ public final class Analyzers {
         return typesOfLevel3.contains(type);
     }
 
-    /** It goes by the index and not by the cluster's level, which a node may not know yet when it compiles a stored definition. */
     private static void requireLevel3(String type, Edition of) {
-        if (!of.includes(Edition.SINCE_0_6))
-            throw SluiceException.illegalArgument("[" + type + "] needs an index that was created at feature level 3."
-                    + " Once every node is upgraded, raise the level, and create or rebuild the index");
+        of.requireLevel3(type, SluiceException::illegalArgument);
     }
 
     /** Only a request can define a step inline, so no document was indexed by it. */

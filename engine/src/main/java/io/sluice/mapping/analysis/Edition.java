@@ -2,6 +2,8 @@ package io.sluice.mapping.analysis;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.binary.Formats;
+import io.sluice.error.SluiceException;
+import java.util.function.Function;
 
 /**
  * How an index reads its definition. It keeps the reading of the release that created it, by which its documents were
@@ -37,6 +39,13 @@ public enum Edition {
     public Edition forNewIndex() {
         if (!includes(SINCE_0_4)) return this;
         return Formats.atLevel(3) ? SINCE_0_6 : SINCE_0_4;
+    }
+
+    /** It goes by the index and not by the cluster's level, which a node may not know yet when it compiles a stored definition. */
+    public void requireLevel3(String type, Function<String, SluiceException> failure) {
+        if (!includes(SINCE_0_6))
+            throw failure.apply("[" + type + "] needs an index that was created at feature level 3."
+                    + " Once every node is upgraded, raise the level, and create or rebuild the index");
     }
 
     public String stored() {

@@ -18,7 +18,7 @@ import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
 /** An instant, kept as epoch milliseconds. */
-final class MappedDate extends MappedNumber {
+public final class MappedDate extends MappedNumber {
     private final boolean corrected;
     private final DateFormat format;
     private final DateFormat printFormat;
@@ -64,6 +64,11 @@ final class MappedDate extends MappedNumber {
                 from == null || bounds.includeFrom(),
                 to == null ? Long.MAX_VALUE : dates.evaluate(to, bounds.includeTo(), nowMillis),
                 to == null || bounds.includeTo());
+    }
+
+    /** For a date without a time, or one that is rounded, the end of that span. */
+    public long lastInstantOf(String text, LongSupplier nowMillis) {
+        return dates(null, null).evaluate(text, true, nowMillis);
     }
 
     @Override

@@ -28,7 +28,8 @@ public abstract non-sealed class MappedField implements Mapped {
     public static final String FIELD_NAMES = "_field_names";
 
     /** The types that heed the index's {@code ignore_malformed}, though they have no such parameter. */
-    private static final Set<String> LENIENT_BY_INDEX = Set.of("boolean", "keyword", "text", "rank_feature");
+    private static final Set<String> LENIENT_BY_INDEX =
+            Set.of("boolean", "keyword", "text", "match_only_text", "rank_feature");
 
     /** How values are kept for sorting and aggregating. */
     public enum DocValues {
@@ -63,7 +64,7 @@ public abstract non-sealed class MappedField implements Mapped {
         indexed = !type.equals("binary") && options.flag("index", true);
         copyTo = options.texts("copy_to");
         if (!copyTo.isEmpty()) copyTo.forEach(definition.putArray("copy_to")::add);
-        nullValue = type.equals("text") || options.text("null_value") == null ? null : options.get("null_value");
+        nullValue = this instanceof MappedText || options.text("null_value") == null ? null : options.get("null_value");
         // Values are always read back from the source, so this only decides what stored_fields shows.
         stored = options.flag("store", false);
         JsonNode meta = options.get("meta");
@@ -102,7 +103,7 @@ public abstract non-sealed class MappedField implements Mapped {
                     case MappedText _ ->
                         "Text fields are not optimised for sorting and aggregations. Use a keyword field instead of ["
                                 + name + "], or map it with [fielddata] in a new index";
-                    case MappedOpaque _ ->
+                    case MappedOpaque _, MappedRange _ ->
                         "sorts, aggregations, score functions and [docvalue_fields] do not support " + this;
                     default ->
                         "Can't sort or aggregate on " + this + " because it has no doc values that could be used";

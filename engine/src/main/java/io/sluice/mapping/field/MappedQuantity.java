@@ -18,7 +18,7 @@ abstract class MappedQuantity extends MappedNumber {
     abstract long encode(String number);
 
     @Override
-    final boolean isNull(JsonToken token, String text) {
+    boolean isNull(JsonToken token, String text) {
         return token == JsonToken.VALUE_NULL || (coerce && text.isEmpty());
     }
 

@@ -24,8 +24,15 @@ public abstract class MappedTerms extends MappedField {
         super(spec);
         similarity = spec.rules()
                 .similarities()
-                .require(spec.options().text("similarity", Similarities.DEFAULT), spec.name());
+                .require(
+                        spec.options().text("similarity", isMatchOnly(spec) ? "boolean" : Similarities.DEFAULT),
+                        spec.name());
         spec.options().flag("eager_global_ordinals", false);
+    }
+
+    /** Each term or phrase that such a field matches scores 1. */
+    static boolean isMatchOnly(FieldSpec spec) {
+        return spec.type().equals("match_only_text");
     }
 
     /** The analyzer for a query's text, or null if the whole text is one term. */

@@ -8,14 +8,17 @@ import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.mapping.analysis.AsciiChain;
 import io.sluice.mapping.analysis.Trait;
+import io.sluice.mapping.analysis.TypedAhead;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.StopwordAnalyzerBase;
 import org.apache.lucene.analysis.TokenStream;
@@ -27,6 +30,7 @@ import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
@@ -67,25 +71,78 @@ public final class MappedText extends MappedTerms {
     private final Analyzer phraseAnalyzer;
     private final FieldType luceneType = new FieldType();
 
+    /** For {@code search_as_you_type}, the subfield whose terms are the prefixes of this one's. */
+    private final @Nullable String prefixField;
+
+    private final boolean isDerived;
+
+    /** What a subfield of {@code search_as_you_type} makes of the field's analyzers. */
+    private record Derived(UnaryOperator<Analyzer> indexing, UnaryOperator<Analyzer> searching, boolean hasNorms) {}
+
     MappedText(FieldSpec spec) {
+        this(spec, null, null);
+    }
+
+    /** It has a subfield for the runs of two words and of each further length, and one for the prefixes of the longest. */
+    static MappedText asYouType(FieldSpec spec) {
+        int longest = spec.options().integer("max_shingle_size", 3, 2, 4);
+        String prefixes = spec.name() + "._index_prefix";
+        List<MappedField> subfields = new ArrayList<>(spec.subfields());
+        for (int size = 2; size <= longest; size++) {
+            int words = size;
+            UnaryOperator<Analyzer> runs = analyzer -> TypedAhead.shingles(analyzer, words);
+            subfields.add(new MappedText(
+                    spec.implying(spec.name() + "._" + size + "gram"), new Derived(runs, runs, true), prefixes));
+        }
+        subfields.add(new MappedText(
+                spec.implying(prefixes),
+                new Derived(
+                        analyzer -> TypedAhead.prefixes(analyzer, longest),
+                        analyzer -> TypedAhead.shingles(analyzer, longest),
+                        false),
+                prefixes));
+        MappedText field = new MappedText(
+                new FieldSpec(spec.name(), spec.type(), spec.options(), spec.rules(), subfields), null, prefixes);
+        // OpenSearch shows these even when they are the defaults.
+        field.definition().put("doc_values", false).put("max_shingle_size", longest);
+        return field;
+    }
+
+    private MappedText(FieldSpec spec, @Nullable Derived derived, @Nullable String prefixField) {
         super(spec);
+        this.prefixField = prefixField;
+        this.isDerived = derived != null;
         JsonOptions options = spec.options();
         Analyzers analyzers = spec.rules().analyzers();
         String indexName = options.text("analyzer", "default");
         String searchName = options.text("search_analyzer", analyzers.nameIfDefined("default_search", indexName));
         String phraseName =
                 options.text("search_quote_analyzer", analyzers.nameIfDefined("default_search_quoted", searchName));
-        analyzer = analyzers.requireForIndexing(indexName, SluiceException::mapping);
+        Analyzer own = analyzers.requireForIndexing(indexName, SluiceException::mapping);
+        analyzer = derived == null ? own : derived.indexing.apply(own);
         shortcut = AsciiChain.of(analyzer);
-        alwaysMeasured = Trait.METERED.isOf(analyzer) || Trait.MULTIPLIES.isOf(analyzer);
-        searchAnalyzer = analyzers.requireAnalyzer(searchName, SluiceException::mapping);
-        phraseAnalyzer = analyzers.requireAnalyzer(phraseName, SluiceException::mapping);
+        alwaysMeasured = derived != null || Trait.METERED.isOf(analyzer) || Trait.MULTIPLIES.isOf(analyzer);
+        UnaryOperator<Analyzer> searching = named -> {
+            if (derived == null) return named;
+            // Queries take a shorter way if a field has one analyzer for both.
+            return named.equals(own) && derived.searching.equals(derived.indexing)
+                    ? analyzer
+                    : derived.searching.apply(named);
+        };
+        searchAnalyzer = searching.apply(analyzers.requireAnalyzer(searchName, SluiceException::mapping));
+        phraseAnalyzer = searching.apply(analyzers.requireAnalyzer(phraseName, SluiceException::mapping));
         positionGap = options.integer(
                 "position_increment_gap", analyzers.positionGap(indexName), 0, Analyzers.MAX_POSITION_GAP);
         indexingAnalyzer = new IndexingAnalyzer(analyzer, positionGap);
-        luceneType.setOmitNorms(!options.flag("norms", true));
+        if (isMatchOnly(spec)) {
+            // It keeps positions all the same, so that a phrase need not read sources.
+            options.onlyDefault("norms", "false");
+            options.onlyDefault("index_options", "docs");
+        }
+        luceneType.setOmitNorms(
+                isMatchOnly(spec) || !options.flag("norms", true) || (derived != null && !derived.hasNorms));
         luceneType.setIndexOptions(
-                switch (options.choice("index_options", Postings.POSITIONS)) {
+                switch (isMatchOnly(spec) ? Postings.POSITIONS : options.choice("index_options", Postings.POSITIONS)) {
                     case DOCS -> IndexOptions.DOCS;
                     case FREQS -> IndexOptions.DOCS_AND_FREQS;
                     case POSITIONS, OFFSETS -> IndexOptions.DOCS_AND_FREQS_AND_POSITIONS;
@@ -94,7 +151,7 @@ public final class MappedText extends MappedTerms {
         // Highlighting analyzes the source again, so neither these nor offsets need to be indexed.
         options.choice("term_vector", TermVector.NO);
         // Its terms become doc values when it is indexed, where OpenSearch turns the postings round in the heap.
-        keepsTerms = options.flag("fielddata", false);
+        keepsTerms = prefixField == null && options.flag("fielddata", false);
         if (keepsTerms && !indexed) throw options.error("cannot have [fielddata] unless it is indexed");
         options.onlyDefault("doc_values", "false");
         options.onlyDefault("index_phrases", "false");
@@ -102,6 +159,31 @@ public final class MappedText extends MappedTerms {
 
     public Analyzer analyzer() {
         return analyzer;
+    }
+
+    public boolean hasNorms() {
+        return !luceneType.omitNorms();
+    }
+
+    /** The one term that stands for all of this field's terms with that prefix, if it has indexed such a one. */
+    public @Nullable Term prefixTerm(String prefix) {
+        return prefixField == null || prefix.isEmpty() || prefix.length() > TypedAhead.LONGEST_PREFIX
+                ? null
+                : new Term(prefixField, prefix);
+    }
+
+    /** The phrase with its last word unfinished, however many words begin so. Null unless it has indexed the prefixes that this takes. */
+    public @Nullable PhraseQuery asUnfinished(PhraseQuery phrase) {
+        if (isDerived || Trait.ADDS_SYNONYMS.isOf(analyzer)) return null;
+        var prefixes = new PhraseQuery.Builder().setSlop(phrase.getSlop());
+        Term[] words = phrase.getTerms();
+        for (int i = 0; i < words.length; i++) {
+            // In a run of words, a space follows each that is finished.
+            Term prefix = prefixTerm(words[i].text() + (i < words.length - 1 ? " " : ""));
+            if (prefix == null) return null;
+            prefixes.add(prefix, phrase.getPositions()[i]);
+        }
+        return prefixes.build();
     }
 
     /** How many positions are left empty between the values of an array. */

@@ -10,7 +10,7 @@ import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
 /** A long, integer, short or byte. */
-final class MappedWholeNumber extends MappedQuantity {
+class MappedWholeNumber extends MappedQuantity {
     private static final int MAX_DIGITS = 400;
 
     private final long largest;

@@ -5,6 +5,7 @@ import io.sluice.mapping.analysis.WildcardNormalizer;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedIndexName;
 import io.sluice.mapping.field.MappedTerms;
+import io.sluice.mapping.field.MappedText;
 import io.sluice.query.limit.Automatons;
 import io.sluice.query.limit.RequestWork;
 import java.io.IOException;
@@ -19,9 +20,11 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.AutomatonQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.AttributeSource;
 import org.apache.lucene.util.automaton.Automata;
 import org.apache.lucene.util.automaton.Automaton;
@@ -54,6 +57,8 @@ public final class Patterns {
         if (patterns.size() > 1) return anyOf(patterns, false, terms);
         String start = patterns.getFirst().substring(0, patterns.getFirst().length() - 1);
         Term term = limited(new Term(field.name(), ESCAPED.matcher(start).replaceAll("$1")));
+        Term indexed = field instanceof MappedText words && words.indexed() ? words.prefixTerm(term.text()) : null;
+        if (indexed != null) return new ConstantScoreQuery(new TermQuery(indexed));
         return new PrefixQuery(term, terms.rewriteMethod()) {
             @Override
             protected TermsEnum getTermsEnum(Terms all, AttributeSource attributes) throws IOException {

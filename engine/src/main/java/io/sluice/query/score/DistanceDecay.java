@@ -39,7 +39,8 @@ public record DistanceDecay(
         return (doc, _) -> {
             int count = places.moveTo(doc);
             if (count == 0) {
-                if (placed == null || (placed.docID() < doc ? placed.advance(doc) : placed.docID()) != doc) return 1;
+                if (placed == null || (placed.docID() < doc ? placed.advance(doc) : placed.docID()) != doc)
+                    return curve.withoutValue();
                 throw SluiceException.illegalArgument(
                         "a decay cannot read " + field + " of a document that release 0.1.0 indexed. Index it again");
             }

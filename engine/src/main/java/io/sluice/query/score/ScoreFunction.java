@@ -237,7 +237,14 @@ public interface ScoreFunction {
     enum Curve {
         GAUSS,
         EXP,
-        LINEAR;
+        LINEAR,
+        /** That of a {@code distance_feature}, whose pivot is the scale. It has no decay to choose. */
+        PIVOT;
+
+        /** Its value for a document that has none in the field. */
+        double withoutValue() {
+            return this == PIVOT ? 0 : 1;
+        }
 
         /** Its value so many scales away, where one scale gives the decay. */
         DoubleUnaryOperator fallingTo(double decay) {
@@ -246,6 +253,7 @@ public interface ScoreFunction {
                 case GAUSS -> scales -> Math.exp(logDecay * scales * scales);
                 case EXP -> scales -> Math.exp(logDecay * scales);
                 case LINEAR -> scales -> Math.max(0, 1 - (1 - decay) * scales);
+                case PIVOT -> scales -> 1 / (1 + scales);
             };
         }
 
@@ -256,9 +264,10 @@ public interface ScoreFunction {
                 case GAUSS -> Curves.gauss(Expression.constant(decay), scales);
                 case EXP -> Curves.exponential(Expression.constant(decay), scales);
                 case LINEAR -> Curves.linear(Expression.constant(decay), scales);
+                case PIVOT -> Expression.ONE.over(Expression.ONE.plus(scales));
             };
             Expression hasNone = new DocInput.Count(field).expression().not().apply(Operation.NOT_NEGATIVE);
-            return hasNone.select(Expression.ONE, fallen);
+            return hasNone.select(Expression.constant(withoutValue()), fallen);
         }
     }
 
@@ -281,7 +290,7 @@ public interface ScoreFunction {
             DoubleUnaryOperator fall = curve.fallingTo(decay);
             return (doc, _) -> {
                 int count = values.moveTo(doc);
-                if (count == 0) return 1;
+                if (count == 0) return curve.withoutValue();
                 double nearest = Double.POSITIVE_INFINITY;
                 for (int i = count; i > 0; i--)
                     nearest = Math.min(nearest, Math.abs(field.decode(values.next()) - origin));

@@ -7,6 +7,7 @@ import io.sluice.mapping.analysis.Untangled;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedTerms;
 import io.sluice.mapping.field.MappedText;
+import io.sluice.query.clause.CombinedWordQuery;
 import io.sluice.query.clause.CrossFieldsQuery;
 import io.sluice.query.clause.FurtherReading;
 import io.sluice.query.clause.Queries;
@@ -69,6 +70,7 @@ final class FieldQueryBuilder extends QueryBuilder {
 
     private boolean spellingOut;
     private boolean starred;
+    private boolean combined;
 
     /** The group is the field alone, or the fields in which each term is looked up as if they were one. */
     FieldQueryBuilder(
@@ -92,7 +94,7 @@ final class FieldQueryBuilder extends QueryBuilder {
     /** Null if the text has no terms. */
     @Nullable
     Query build(MatchType type, String text, int slop) {
-        if (type == MatchType.PHRASE_PREFIX && !field.type().equals("text")) {
+        if (type == MatchType.PHRASE_PREFIX && !(field instanceof MappedText)) {
             throw new IllegalArgumentException("Can only use phrase prefix queries on text fields, not on " + field);
         }
         phraseExpansions = type == MatchType.PHRASE_PREFIX ? matcher.maxExpansions() : 0;
@@ -100,12 +102,27 @@ final class FieldQueryBuilder extends QueryBuilder {
                 ? createPhraseQuery(field.name(), text, slop)
                 : createBooleanQuery(field.name(), text, matcher.operator());
         if (query == null) return null;
+        if (type == MatchType.PHRASE_PREFIX
+                && !spoiled
+                && field instanceof MappedText words
+                && query instanceof PhraseQuery phrase) {
+            Query indexed = words.asUnfinished(phrase);
+            if (indexed != null) return indexed;
+        }
         if (type == MatchType.PHRASE_PREFIX) query = PhrasePrefixQuery.from(query, matcher.maxExpansions());
         if (type.isPhrase()) return withUntangled(query, text, slop);
         // Among synonyms of several words, OpenSearch does not ask whether the last word is finished.
         return type == MatchType.BOOL_PREFIX && field instanceof MappedTerms && (sawGraph || endsInAToken(text))
                 ? withLastWord(query, this::asPrefix)
                 : query;
+    }
+
+    /** For {@code combined_fields}. Null if the text has no terms. */
+    @Nullable
+    Query buildCombined(String text) {
+        combined = true;
+        setAutoGenerateMultiTermSynonymsPhraseQuery(false);
+        return createBooleanQuery(field.name(), text, matcher.operator());
     }
 
     private Query withUntangled(Query phrase, String text, int slop) {
@@ -334,7 +351,7 @@ final class FieldQueryBuilder extends QueryBuilder {
 
     @Override
     protected Query newTermQuery(Term term, float boost) {
-        if (group.size() > 1) return acrossFields(List.of(term.bytes()));
+        if (group.size() > 1 || combined) return acrossFields(List.of(term.bytes()));
         String text = term.text();
         Fuzziness fuzziness = matcher.fuzziness();
         Query query = fuzziness == null ? termQuery(field, text) : leaf(() -> Patterns.fuzzy(field, text, fuzziness));
@@ -354,7 +371,7 @@ final class FieldQueryBuilder extends QueryBuilder {
 
     @Override
     protected Query newSynonymQuery(String name, TermAndBoost[] terms) {
-        if (group.size() > 1)
+        if (group.size() > 1 || combined)
             return acrossFields(Stream.of(terms).map(TermAndBoost::term).toList());
         Query query = super.newSynonymQuery(name, terms);
         clauses.add(query);
@@ -404,7 +421,19 @@ final class FieldQueryBuilder extends QueryBuilder {
         return Queries.best(phrases, tieBreaker);
     }
 
+    private Query combinedWord(BytesRef word) {
+        List<CrossFieldsQuery.Member> members = new ArrayList<>();
+        group.forEach((member, weight) -> {
+            var _ = termQuery(member, word.utf8ToString());
+            members.add(new CrossFieldsQuery.Member(new Term(member.name(), word), weight));
+        });
+        return new CombinedWordQuery(members);
+    }
+
     private Query acrossFields(List<BytesRef> alternatives) {
+        // With all but the best counting in full, the synonyms of a word stay one clause for [minimum_should_match].
+        if (combined)
+            return Queries.best(alternatives.stream().map(this::combinedWord).toList(), 1);
         List<Query> queries = new ArrayList<>();
         List<CrossFieldsQuery.Member> blended = new ArrayList<>();
         group.forEach((member, boost) -> {

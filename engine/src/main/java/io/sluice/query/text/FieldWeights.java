@@ -6,6 +6,7 @@ import io.sluice.json.JsonOptions;
 import io.sluice.mapping.field.MappedCompletion;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
+import io.sluice.mapping.field.MappedRange;
 import io.sluice.mapping.field.MappedTerms;
 import io.sluice.query.limit.QueryScope;
 import java.util.LinkedHashMap;
@@ -52,7 +53,9 @@ public record FieldWeights(Map<MappedField, Float> boosts, Map<MappedField, Floa
             MappedField named = wildcard ? null : scope.field(pattern);
             List<MappedField> alone = named == null ? List.of() : List.of(named);
             for (MappedField field : wildcard ? scope.schema().fieldsMatching(pattern) : alone) {
-                if (!wildcard || (field.searchable() && !(field instanceof MappedGeoPoint || field.takesObjects())))
+                if (!wildcard
+                        || field instanceof MappedRange
+                        || (field.searchable() && !(field instanceof MappedGeoPoint || field.takesObjects())))
                     boosts.merge(field, boost, (one, other) -> one * other);
                 else if (field instanceof MappedCompletion)
                     completions.merge(field, boost, (one, other) -> one * other);

@@ -6,6 +6,7 @@ import io.sluice.mapping.field.MappedCompletion;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedTerms;
+import io.sluice.mapping.field.MappedText;
 import io.sluice.query.clause.Queries;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.query.pattern.Fuzziness;
@@ -102,6 +103,23 @@ public record TextMatcher(
         return queries;
     }
 
+    /** The fields as if they were one. Null if the text has no terms, or there are no fields. */
+    public @Nullable Query combined(FieldWeights fields, String text) {
+        MappedText first = null;
+        for (MappedField field : fields.boosts().keySet()) {
+            if (!(field instanceof MappedText words))
+                throw new IllegalArgumentException("[combined_fields] does not support " + field);
+            if (first == null) first = words;
+            if (!words.searchAnalyzer(false).equals(first.searchAnalyzer(false))
+                    || words.hasNorms() != first.hasNorms())
+                throw new IllegalArgumentException(
+                        "all fields of [combined_fields] must have the same search analyzer, and the same [norms]");
+        }
+        return first == null
+                ? null
+                : new FieldQueryBuilder(this, first, analyzer(first, false), fields.boosts(), 0).buildCombined(text);
+    }
+
     /** As in OpenSearch, the whole text must be one of a document's inputs. Null if it has no words. */
     private @Nullable Query matchInput(MappedCompletion field, String text, boolean matchesWholeWords) {
         if (!matchesWholeWords)
@@ -131,7 +149,7 @@ public record TextMatcher(
     public Query prefix(FieldWeights fields, float tieBreaker, String text, boolean analyzed) {
         List<Query> queries = new ArrayList<>();
         fields.boosts().forEach((field, boost) -> {
-            Query query = leniently(() -> analyzed && field.type().equals("text")
+            Query query = leniently(() -> analyzed && field instanceof MappedText
                     ? new FieldQueryBuilder(this, field, analyzer(field, false), Map.of(field, 1f), 0)
                             .buildWildcard(text)
                     : Patterns.prefix(field, text, analyzer(field, false)));

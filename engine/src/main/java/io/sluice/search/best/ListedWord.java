@@ -1,5 +1,6 @@
 package io.sluice.search.best;
 
+import io.sluice.query.clause.CombinedWordQuery;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
 import java.io.IOException;
@@ -10,7 +11,7 @@ import org.apache.lucene.search.TermQuery;
 import org.jspecify.annotations.Nullable;
 
 /** A word of a formula that is scored for lists of documents, with no scorer of Lucene's for most of them. */
-sealed interface ListedWord permits TermWord, SynonymWord, PhraseWord, ConstantWord {
+sealed interface ListedWord permits TermWord, SynonymWord, CombinedWord, PhraseWord, ConstantWord {
     /** Whether each of its words is one. */
     static boolean takes(Formula formula, Conditions shard) throws IOException {
         for (Formula.Word word : formula.words()) {
@@ -18,6 +19,7 @@ sealed interface ListedWord permits TermWord, SynonymWord, PhraseWord, ConstantW
                 case TermQuery _ -> true;
                 case SynonymQuery synonyms -> SynonymWord.takes(synonyms);
                 case PhraseQuery phrase -> PhraseWord.takes(phrase);
+                case CombinedWordQuery combined -> CombinedWord.takes(combined);
                 // By itself it has nothing to skip by.
                 default -> formula.words().size() > 1 && ConstantWord.takes(word.query(), shard);
             };
@@ -32,6 +34,7 @@ sealed interface ListedWord permits TermWord, SynonymWord, PhraseWord, ConstantW
                 new TermWord(term, word.boost(), shard.searcher().getSimilarity(), shard.termStates());
             case SynonymQuery synonyms -> new SynonymWord(synonyms, word.boost(), shard);
             case PhraseQuery phrase -> new PhraseWord(phrase, word.boost(), shard);
+            case CombinedWordQuery combined -> new CombinedWord(combined, word.boost(), shard);
             default -> new ConstantWord(shard.of(word.query()), word.boost());
         };
     }

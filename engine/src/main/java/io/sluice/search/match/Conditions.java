@@ -1,6 +1,7 @@
 package io.sluice.search.match;
 
 import io.sluice.query.StoppableSearcher;
+import io.sluice.query.clause.CombinedWordQuery;
 import io.sluice.query.clause.CrossFieldsQuery;
 import io.sluice.query.clause.FilterClause;
 import io.sluice.query.clause.FurtherReading;
@@ -123,7 +124,7 @@ public final class Conditions {
     /** Whether it means the same in every shard. Rewriting a range would read the bounds of every segment. */
     private static boolean isPlain(Query query) {
         return switch (query) {
-            case TermQuery _, SynonymQuery _, CrossFieldsQuery _, MatchAllDocsQuery _ -> true;
+            case TermQuery _, SynonymQuery _, CrossFieldsQuery _, CombinedWordQuery _, MatchAllDocsQuery _ -> true;
             case PhraseQuery phrase -> phrase.getTerms().length > 1;
             case TermInSetQuery _, PrefixQuery _ -> readsPostings((MultiTermQuery) query);
             case ConstantScoreQuery constant -> isPlain(constant.getQuery());
@@ -160,6 +161,7 @@ public final class Conditions {
             case FunctionScoreQuery rescored when rescored.keepsEveryMatch() -> compile(rescored.query());
             case SynonymQuery synonyms -> anyTerm(synonyms.getTerms());
             case CrossFieldsQuery word -> anyTerm(word.terms());
+            case CombinedWordQuery word -> anyTerm(word.terms());
             case TermInSetQuery set
             when isSmall(set) ->
                 termStates.mayOpen(set.getTermsCount()) ? anyTerm(termsOf(set)) : whole(searcher.rewrite(set));

@@ -1,6 +1,7 @@
 package io.sluice.search.match;
 
 import io.sluice.query.DistanceQuery;
+import io.sluice.query.clause.CombinedWordQuery;
 import io.sluice.query.clause.FilterClause;
 import io.sluice.query.clause.FurtherReading;
 import org.apache.lucene.search.BooleanQuery;
@@ -37,7 +38,7 @@ public final class OpeningCost {
     public static boolean isLow(Query query) {
         return switch (query) {
             case TermQuery _, SynonymQuery _, PhraseQuery _, IndexOrDocValuesQuery _, FieldExistsQuery _ -> true;
-            case MatchAllDocsQuery _, MatchNoDocsQuery _, DistanceQuery _ -> true;
+            case MatchAllDocsQuery _, MatchNoDocsQuery _, DistanceQuery _, CombinedWordQuery _ -> true;
             case TermInSetQuery set -> set.getTermsCount() <= MAX_TERMS_OF_A_SET;
             case ConstantScoreQuery constant -> isLow(constant.getQuery());
             case FilterClause filter -> isLow(filter.query());

@@ -86,12 +86,12 @@ class CopiedSettingsTest {
     void aTemplateForAnUnsupportedTypeRefusesOnlyTheDocumentsThatNeedIt() {
         IndexMetadata index = create(
                 "{'analysis.analyzer.default': {'tokenizer': 'standard', 'language': 'english'}}",
-                "{'dynamic_templates': [{'areas': {'match': 'area', 'mapping': {'type': 'geo_shape'}}}]}");
+                "{'dynamic_templates': [{'areas': {'match': 'area', 'mapping': {'type': 'xy_shape'}}}]}");
         Schema schema = Schema.of(index.settings(), index.mappings());
         DocumentParser.parse(schema, "1", Json.toBytes(json("{'title': 'lamp'}")));
         for (String area : new String[] {"'POINT (1 2)'", "{'type': 'point', 'coordinates': [1, 2]}"})
             assertThatThrownBy(() -> DocumentParser.parse(schema, "1", Json.toBytes(json("{'area': " + area + "}"))))
-                    .hasMessageContaining("geo_shape");
+                    .hasMessageContaining("xy_shape");
     }
 
     private static IndexMetadata create(String settings, String mappings) {

@@ -1,0 +1,85 @@
+package io.sluice.mapping.field;
+
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.sluice.json.Json;
+import io.sluice.json.JsonOptions;
+import io.sluice.mapping.analysis.AnalysisMeter;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.LatLonShape;
+import org.apache.lucene.geo.LatLonGeometry;
+import org.apache.lucene.geo.Line;
+import org.apache.lucene.geo.Point;
+import org.apache.lucene.geo.Polygon;
+import org.apache.lucene.geo.Rectangle;
+import org.apache.lucene.index.IndexableField;
+
+/** Areas, lines and places, kept as triangles. */
+public final class MappedGeoShape extends MappedOpaque {
+    /** Each edge of a polygon is checked against every other. */
+    private static final int PAIRS_OF_POINTS_FOR_A_STEP = 2;
+
+    private final boolean ignoresMalformed;
+
+    MappedGeoShape(FieldSpec spec) {
+        super(spec, "can be searched only with a geo query");
+        JsonOptions options = spec.options();
+        options.onlyDefault("ignore_z_value", "true");
+        options.onlyDefault("coerce", "false");
+        options.flag("doc_values", true);
+        if (!GeoShape.isUsualOrientation(options.text("orientation", "right")))
+            throw options.invalid("orientation", "is supported only as [right]");
+        ignoresMalformed = options.flag("ignore_malformed", spec.rules().ignoreMalformed());
+        if (!indexed || !subfields().isEmpty() || !copyTo().isEmpty() || options.get("null_value") != null)
+            throw options.error("does not support [index], [fields], [copy_to] or [null_value]");
+    }
+
+    @Override
+    public boolean ignoresMalformed() {
+        return ignoresMalformed;
+    }
+
+    @Override
+    public boolean takesObjects() {
+        return true;
+    }
+
+    @Override
+    void indexValue(JsonToken token, String text, List<IndexableField> out) {
+        GeoShape shape = GeoShape.parse(
+                token == JsonToken.START_OBJECT
+                        ? Json.parse(text.getBytes(StandardCharsets.UTF_8))
+                        : TextNode.valueOf(text));
+        if (AnalysisMeter.isRunning())
+            AnalysisMeter.current().addSteps((long) shape.points() * shape.points() / PAIRS_OF_POINTS_FOR_A_STEP);
+        // A shape with a malformed part adds nothing.
+        out.addAll(shape.parts().stream().flatMap(this::trianglesOf).toList());
+    }
+
+    private Stream<Field> trianglesOf(LatLonGeometry part) {
+        return switch (part) {
+            case Point point -> Stream.of(LatLonShape.createIndexableFields(name(), point.getLat(), point.getLon()));
+            case Line line -> Stream.of(LatLonShape.createIndexableFields(name(), line));
+            case Rectangle box
+            when box.crossesDateline() ->
+                Stream.of(
+                                new Rectangle(box.minLat, box.maxLat, box.minLon, 180),
+                                new Rectangle(box.minLat, box.maxLat, -180, box.maxLon))
+                        .flatMap(this::trianglesOf);
+            case Rectangle box -> trianglesOf(asPolygon(box));
+            default -> Stream.of(LatLonShape.createIndexableFields(name(), (Polygon) part, true));
+        };
+    }
+
+    /** A box without an area is a line, which may have no length. */
+    private static LatLonGeometry asPolygon(Rectangle box) {
+        double[] latitudes = {box.minLat, box.minLat, box.maxLat, box.maxLat, box.minLat};
+        double[] longitudes = {box.minLon, box.maxLon, box.maxLon, box.minLon, box.minLon};
+        return box.minLat == box.maxLat || box.minLon == box.maxLon
+                ? new Line(latitudes, longitudes)
+                : new Polygon(latitudes, longitudes);
+    }
+}
