@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record Keyring(@Tag(1) List<ApiKey> keys, @Tag(2) List<NamedRole> roles) {
     public static final Keyring EMPTY = new Keyring(List.of(), List.of());
 
-    /** Every node reads the catalog whole. It is about 8,000 keys with one pattern each. */
+    /** Every node reads the catalog whole. It is about 11,000 keys with one pattern each. */
     private static final long MAX_KEY_BYTES = 2 << 20;
 
     /** So that no team can take the room of the others. */

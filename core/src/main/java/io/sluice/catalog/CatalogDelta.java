@@ -1,5 +1,7 @@
 package io.sluice.catalog;
 
+import io.sluice.access.Keyring;
+import io.sluice.access.KeyringChange;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Formats;
 import io.sluice.catalog.legacy.JobNotes;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param indices those that differ
  * @param removed the names that the catalog no longer has
  * @param holds null if they are as they were, and likewise the parts after them, except the jobs
+ * @param extensions without their keyring
  */
 record CatalogDelta(
         long baseVersion,
@@ -34,7 +37,8 @@ record CatalogDelta(
         @Nullable StoredScripts scripts,
         @Nullable StoredTemplates templates,
         @Tag(value = 1, critical = true) @Nullable CatalogExtensions extensions,
-        @Tag(2) List<JobEntry> jobs) {
+        @Tag(2) List<JobEntry> jobs,
+        @Tag(value = 3, critical = true) @Nullable KeyringChange keyring) {
     static CatalogDelta between(Catalog base, Catalog next) {
         List<IndexMetadata> differing = new ArrayList<>();
         for (IndexMetadata index : next.indices().values()) {
@@ -43,6 +47,7 @@ record CatalogDelta(
             else if (!old.equals(index))
                 differing.add(index.with(index.definition().reference()));
         }
+        CatalogExtensions extensions = next.extensions().with(Keyring.EMPTY);
         return new CatalogDelta(
                 base.version(),
                 next.clusterUuid(),
@@ -57,8 +62,10 @@ record CatalogDelta(
                 base.holds().equals(next.holds()) ? null : next.holds(),
                 base.scripts().equals(next.scripts()) ? null : next.scripts(),
                 base.templates().equals(next.templates()) ? null : next.templates(),
-                base.extensions().equals(next.extensions()) ? null : next.extensions(),
-                next.jobs());
+                base.extensions().with(Keyring.EMPTY).equals(extensions) ? null : extensions,
+                next.jobs(),
+                KeyringChange.between(
+                        base.extensions().keyring(), next.extensions().keyring()));
     }
 
     /** The base must have {@link #baseVersion}. */
@@ -74,12 +81,14 @@ record CatalogDelta(
                                     .definition())
                             : index);
         }
+        Keyring keys = base.extensions().keyring();
         return Catalog.of(clusterUuid, version, fence, List.copyOf(all.values()), deleted)
                 .withDecoded(rebuilds, jobs)
                 .with(holds == null ? base.holds() : holds)
                 .with(scripts == null ? base.scripts() : scripts)
                 .with(templates == null ? base.templates() : templates)
-                .with(extensions == null ? base.extensions() : extensions);
+                .with((extensions == null ? base.extensions() : extensions)
+                        .with(keyring == null ? keys : keyring.applyTo(keys)));
     }
 
     byte[] toBytes() {

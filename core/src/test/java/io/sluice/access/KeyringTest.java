@@ -124,6 +124,22 @@ final class KeyringTest {
         assertThat(revoked.with(large("admin", 8 * DAY), true).keys()).hasSize(1);
     }
 
+    @Test
+    void aChangeHoldsOnlyWhatDiffersAndLeadsToTheSameKeyring() {
+        ApiKey kept = large("admin", 1);
+        ApiKey revoked = large("admin", 1);
+        NamedRole role = new NamedRole("kept", "{}");
+        Keyring base =
+                new Keyring(List.of(kept, revoked, large("admin", 1)), List.of(role, new NamedRole("gone", "{}")));
+        Keyring next = new Keyring(
+                List.of(kept, revoked.revokedAt(2), large("admin", 2)), List.of(role, new NamedRole("new", "{}")));
+        KeyringChange change = KeyringChange.between(base, next);
+
+        assertThat(change.keys()).hasSize(2);
+        assertThat(change.roles()).hasSize(1);
+        assertThat(change.applyTo(base)).isEqualTo(next);
+    }
+
     private ApiKey large(String maker, long nowMillis) {
         return new ApiKey(KeySecret.random(random).id(), "k", maker, "", "x".repeat(10_000), "{}", nowMillis, 0, 0, 0);
     }
