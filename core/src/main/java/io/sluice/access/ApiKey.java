@@ -38,7 +38,7 @@ public record ApiKey(
     }
 
     /** When it was revoked or expires, whichever is first. */
-    long endMillis() {
+    public long endMillis() {
         return Math.min(
                 isRevoked() ? revokedMillis : Long.MAX_VALUE, expiresMillis == 0 ? Long.MAX_VALUE : expiresMillis);
     }

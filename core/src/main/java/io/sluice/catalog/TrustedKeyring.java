@@ -26,6 +26,12 @@ public final class TrustedKeyring {
         return within(key == null ? Duration.ZERO : Duration.ofMillis(key.maxStalenessMillis()));
     }
 
+    /** Whether that very list is still the one to go by, with no read. */
+    @SuppressWarnings("ReferenceEquality") // To compare thousands of keys would cost more than judging one again.
+    public boolean stands(Keyring list) {
+        return catalogs.needsNoRead() && catalogs.cached().extensions().keyring() == list;
+    }
+
     public CompletableFuture<Keyring> forRoles() {
         return within(Duration.ZERO);
     }

@@ -1,5 +1,6 @@
 package io.sluice.rest.guard;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.sluice.access.ApiKey;
@@ -21,7 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Finds out who bears an API key or a JWT. It remembers no verdict on a key, so a revocation has no cache to wait for. */
+/** Finds out who bears an API key or a JWT. A verdict counts only while the list that it rests on stands, so no revocation waits for it. */
 public final class Bearers implements AutoCloseable {
     private static final String API_KEY = "ApiKey ";
     private static final String BASIC = "Basic ";
@@ -29,6 +30,19 @@ public final class Bearers implements AutoCloseable {
 
     /** Of the roles' texts, which take about ten times as much once they are read. */
     private static final int PARSED_BYTES = 2 << 20;
+
+    /** Of the headers whose verdicts are kept. */
+    private static final int HEADER_BYTES = 4 << 20;
+
+    /** A change to the issuer's settings takes so long to reach a token that is in use. */
+    private static final long VERDICT_LASTS_MILLIS = 1_000;
+
+    private record Verdict(User user, Keyring list, long untilMillis) {}
+
+    private final Cache<String, Verdict> verdicts = Caffeine.newBuilder()
+            .maximumWeight(HEADER_BYTES)
+            .<String, Verdict>weigher((header, _) -> 256 + header.length())
+            .build();
 
     private final TrustedKeyring keyring;
     private final JwtVerifier tokens = new JwtVerifier();
@@ -51,7 +65,22 @@ public final class Bearers implements AutoCloseable {
 
     /** Null if the header has neither. The future fails with a 401, 429 or 503. It does not block. */
     public @Nullable CompletableFuture<User> userOf(@Nullable String header, String address) {
-        if (header == null) return null;
+        if (header == null
+                || (hasScheme(header, BASIC) && !header.startsWith(KeySecret.ENCODED_PREFIX, BASIC.length())))
+            return null;
+        Verdict known = verdicts.getIfPresent(header);
+        if (known != null && keyring.stands(known.list()) && System.currentTimeMillis() < known.untilMillis())
+            return CompletableFuture.completedFuture(known.user());
+        CompletableFuture<Verdict> judged = judge(header, address);
+        return judged == null
+                ? null
+                : judged.thenApply(verdict -> {
+                    verdicts.put(header, verdict);
+                    return verdict.user();
+                });
+    }
+
+    private @Nullable CompletableFuture<Verdict> judge(String header, String address) {
         if (hasScheme(header, BEARER)) return holderOfToken(after(BEARER, header), address);
         if (hasScheme(header, API_KEY)) {
             KeySecret key = KeySecret.decode(after(API_KEY, header));
@@ -61,9 +90,7 @@ public final class Bearers implements AutoCloseable {
                             "what follows [ApiKey] must be the [encoded] value that came with the key"));
         }
         // Many clients can send only a user name and password, so a key's id and secret may stand for those.
-        KeySecret key = hasScheme(header, BASIC) && header.startsWith(KeySecret.ENCODED_PREFIX, BASIC.length())
-                ? KeySecret.decode(after(BASIC, header))
-                : null;
+        KeySecret key = hasScheme(header, BASIC) ? KeySecret.decode(after(BASIC, header)) : null;
         return key == null ? null : holderOf(key);
     }
 
@@ -75,7 +102,7 @@ public final class Bearers implements AutoCloseable {
         return header.substring(scheme.length()).strip();
     }
 
-    private CompletableFuture<User> holderOf(KeySecret shown) {
+    private CompletableFuture<Verdict> holderOf(KeySecret shown) {
         return keyring.forKey(shown.id()).handle((list, failure) -> {
             String which = "the API key [" + shown.id() + "] ";
             ApiKey key = trusted(list, failure).key(shown.id());
@@ -83,11 +110,12 @@ public final class Bearers implements AutoCloseable {
                 throw Refusals.unauthorized(which + "is unknown, or its secret is wrong");
             String end = key.endAt(System.currentTimeMillis());
             if (end != null) throw Refusals.unauthorized(which + end);
-            return User.holding(key.id(), key.name(), grants.get(List.of(key.descriptors())));
+            return new Verdict(
+                    User.holding(key.id(), key.name(), grants.get(List.of(key.descriptors()))), list, key.endMillis());
         });
     }
 
-    private CompletableFuture<User> holderOfToken(String token, String address) {
+    private CompletableFuture<Verdict> holderOfToken(String token, String address) {
         return tokens.claimsOf(token, address)
                 .thenCompose(claims -> keyring.forRoles().handle((list, failure) -> {
                     List<String> texts = new ArrayList<>();
@@ -97,7 +125,10 @@ public final class Bearers implements AutoCloseable {
                     if (texts.isEmpty())
                         throw Refusals.forbidden(
                                 "the token of [" + claims.subject() + "] names no role that this cluster has");
-                    return User.holding("jwt:" + claims.subject(), null, grants.get(texts));
+                    return new Verdict(
+                            User.holding("jwt:" + claims.subject(), null, grants.get(texts)),
+                            list,
+                            System.currentTimeMillis() + VERDICT_LASTS_MILLIS);
                 }));
     }
 

@@ -32,6 +32,9 @@ final class RevocationTest {
     /** From when each key must be refused. */
     private final Map<String, Long> refusedFrom = new TreeMap<>();
 
+    /** By node and key. */
+    private final Map<String, Keyring> lastAccepted = new TreeMap<>();
+
     private final List<String> broken = new ArrayList<>();
     private int acknowledged;
     private int refusals;
@@ -179,11 +182,19 @@ final class RevocationTest {
         for (ElectedNode node : nodes) {
             for (ApiKey key : node.catalog.current().extensions().keyring().keys()) {
                 if (key.isRevoked()) refusedFrom.putIfAbsent(key.id(), now + SafetyTimes.OLD_CATALOGS_LAST);
+                else
+                    lastAccepted.put(
+                            node.name() + " " + key.id(),
+                            node.catalog.current().extensions().keyring());
             }
         }
         for (ElectedNode node : nodes) {
             refusedFrom.forEach((id, from) -> {
                 if (from > now) return;
+                // As a verdict that was remembered from the list as it was then.
+                Keyring old = lastAccepted.get(node.name() + " " + id);
+                if (old != null && new TrustedKeyring(node.catalog).stands(old))
+                    broken.add(node.name() + " remembers " + id);
                 var _ = new TrustedKeyring(node.catalog).forKey(id).thenAccept(list -> {
                     if (list.key(id).isRevoked()) refusals++;
                     else broken.add(node.name() + " let " + id + " in at " + now + " ms, due from " + from);
