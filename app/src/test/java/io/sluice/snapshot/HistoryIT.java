@@ -379,10 +379,14 @@ final class HistoryIT {
     }
 
     private static String shell(String commands) throws IOException {
+        return shell(commands, CLUSTER);
+    }
+
+    static String shell(String commands, TestCluster cluster) throws IOException {
         String script =
                 "set -e; PATH=\"$PWD/bin:$PATH\"; curl() { command curl -sS --retry 5 --fail-with-body \"$@\"; }\n"
                         + commands.replace("--cluster c", "--url localhost:9200")
-                                .replace("localhost:9200", CLUSTER.url());
+                                .replace("localhost:9200", cluster.url());
         ProcessBuilder builder = new ProcessBuilder("bash", "-c", script);
         builder.environment().put("SLUICE_CLASSPATH", System.getProperty("java.class.path"));
         Process process = builder.redirectErrorStream(true).start();

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
@@ -32,6 +33,9 @@ final class SearchSample {
 
     /** A slower search would use up a replay's time, or a starting node's memory. */
     private static final long SLOWEST_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** A body may name a person, and on a quiet node nothing else would ever push it out. */
+    private static final int DAYS_KEPT = 7;
 
     private final SequencedSet<PastSearch> searches = new LinkedHashSet<>();
     private final LongAdder answered = new LongAdder();
@@ -61,7 +65,8 @@ final class SearchSample {
                         .filter(shard -> shard.index().uuid().equals(index))
                         .map(ShardRef::number)
                         .toList(),
-                text.length == 0 ? "{}" : new String(text, StandardCharsets.UTF_8)));
+                text.length == 0 ? "{}" : new String(text, StandardCharsets.UTF_8),
+                today()));
     }
 
     /** How many searches of clients it has heard of. */
@@ -79,7 +84,25 @@ final class SearchSample {
     }
 
     synchronized void keepIndices(Predicate<String> uuids) {
-        if (!searches.removeIf(search -> !uuids.test(search.indexUuid()))) return;
+        replaceWith(searches.stream()
+                .filter(search -> uuids.test(search.indexUuid()))
+                .toList());
+    }
+
+    synchronized void keepRecent(long today) {
+        replaceWith(searches.stream()
+                .map(search -> search.datedNoLaterThan(today))
+                .filter(search -> today - search.day() < DAYS_KEPT)
+                .toList());
+    }
+
+    static long today() {
+        return TimeUnit.MILLISECONDS.toDays(System.currentTimeMillis());
+    }
+
+    private void replaceWith(List<PastSearch> kept) {
+        searches.clear();
+        searches.addAll(kept);
         bytes = searches.stream().mapToLong(PastSearch::memoryBytes).sum();
         account.set(bytes);
     }

@@ -162,6 +162,7 @@ public final class WarmUp {
 
     private void save(Attached node) {
         searchSample.keepIndices(uuid -> node.catalog().current().byUuid(uuid) != null);
+        searchSample.keepRecent(SearchSample.today());
         file.save(searchSample.all());
     }
 

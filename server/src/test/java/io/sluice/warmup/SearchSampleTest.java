@@ -2,6 +2,7 @@ package io.sluice.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.binary.AtFeatureLevel;
 import io.sluice.id.ShardId;
 import io.sluice.memory.MemoryLedger;
 import java.io.IOException;
@@ -29,6 +30,23 @@ final class SearchSampleTest {
                 .containsExactly(new PastSearch("a", List.of(1), WIDE.body()));
         searchSample.keepIndices("b"::equals);
         assertThat(searchSample.all()).containsExactly(OTHER);
+    }
+
+    @Test
+    @AtFeatureLevel(3)
+    void aSearchIsForgottenAfterAWeekAlsoOverARestart() {
+        searchSample.add(new PastSearch("a", List.of(0), "ann@example.com", 100));
+        searchSample.add(OTHER);
+        searchSample.keepRecent(106);
+        new SearchSampleFile(root.resolve("searches")).save(searchSample.all());
+        SearchSample restarted = new SearchSample(new MemoryLedger(1 << 30));
+        new SearchSampleFile(root.resolve("searches")).take().forEach(restarted::add);
+        assertThat(restarted.all()).hasSize(2);
+
+        restarted.keepRecent(107);
+        assertThat(restarted.all()).extracting(PastSearch::body).containsExactly(OTHER.body());
+        restarted.keepRecent(113);
+        assertThat(restarted.all()).isEmpty();
     }
 
     @Test
