@@ -3,6 +3,7 @@ package io.sluice.access;
 import static io.sluice.Waiting.eventually;
 import static io.sluice.access.Sender.role;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -32,6 +33,10 @@ import java.util.Base64;
 import java.util.Date;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.hc.client5.http.impl.auth.CredentialsProviderBuilder;
+import org.apache.hc.client5.http.impl.nio.PoolingAsyncClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.ssl.ClientTlsStrategyBuilder;
+import org.apache.hc.core5.http.HttpHost;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -40,6 +45,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.opensearch.client.json.jackson.JacksonJsonpMapper;
+import org.opensearch.client.opensearch.OpenSearchClient;
+import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
 
 /** Two teams on one cluster. Whatever team A sends, it learns nothing of team B's index, and that index stays as it was. */
 class AccessIT {
@@ -189,6 +197,9 @@ class AccessIT {
             POST /a-items/_count          | {'query':{'terms':{'tag':{'index':'X','id':'1','path':'tag'}}}}
             POST /a-items/_explain/1      | {'query':{'terms':{'tag':{'index':'X','id':'1','path':'tag'}}}}
             POST /a-items/_validate/query | {'query':{'terms':{'tag':{'index':'X','id':'1','path':'tag'}}}}
+            POST /a-items/_search/template | {'source':{'query':{'terms':{'tag':{'index':'{{i}}','id':'1','path':'tag'}}}},'params':{'i':'X'}}
+            POST /_msearch/template       | {'index':'X'};{'source':{}};
+            POST /a-items/_rank_eval      | {'metric':{'precision':{}},'requests':[{'id':'q','ratings':[],'request':{'query':{'terms':{'tag':{'index':'X','id':'1','path':'tag'}}}}}]}
             POST /_reindex                | {'source':{'index':'X'},'dest':{'index':'a-loot'}}
             POST /_reindex                | {'source':{'index':['a-items','X']},'dest':{'index':'a-loot'}}
             POST /_reindex                | {'source':{'index':'a-items'},'dest':{'index':'X'}}
@@ -221,6 +232,13 @@ class AccessIT {
         assertThat(a.send("POST /a-items/_search", "{'query':{'wrapper':{'query':'" + wrapped + "'}}}")
                         .status())
                 .isEqualTo(403);
+        admin.send("PUT /a-inner", "{'mappings':{'dynamic':false}}").ok();
+        a.send("PUT /a-inner/_doc/1?refresh", "{'inner':" + lookup + "}").ok();
+        Response twice = a.send(
+                "POST /a-items/_search?explain",
+                "{'query':{'terms':{'tag':{'index':'a-inner','id':'1','path':'inner'}}}}");
+        assertThat(twice.status()).as(twice.body()).isLessThan(500);
+        assertThat(twice.body()).doesNotContain(SECRET);
         for (Response answer : List.of(
                 a.send("POST /a-items/_delete_by_query", "{'query':" + lookup + "}"),
                 a.send("POST /a-items/_update_by_query", "{'query':" + lookup + "}"),
@@ -412,6 +430,34 @@ class AccessIT {
             JsonNode listed = admin.send("GET /_security/api_key?id=" + id).ok();
             assertThat(listed.at("/api_keys/0/invalidated").asBoolean()).isTrue();
             assertThat(listed.toString()).doesNotContain(key.path("api_key").asText(), "hash");
+        }
+
+        @Test
+        void openSearchsClientTakesAKeyAsAPassword() throws IOException {
+            JsonNode key = admin.makeKey(role("a-*", "read"), "").ok();
+            var connections = PoolingAsyncClientConnectionManagerBuilder.create()
+                    .setTlsStrategy(ClientTlsStrategyBuilder.create()
+                            .setSslContext(CLUSTER.security().clientContext())
+                            .buildAsync())
+                    .build();
+            HttpHost node = HttpHost.create(URI.create(CLUSTER.url()));
+            var credentials = CredentialsProviderBuilder.create()
+                    .add(
+                            node,
+                            key.path("id").asText(),
+                            key.path("api_key").asText().toCharArray())
+                    .build();
+            try (var transport = ApacheHttpClient5TransportBuilder.builder(node)
+                    .setMapper(new JacksonJsonpMapper())
+                    .setHttpClientConfigCallback(
+                            http -> http.setConnectionManager(connections).setDefaultCredentialsProvider(credentials))
+                    .build()) {
+                OpenSearchClient client = new OpenSearchClient(transport);
+                assertThat(client.count(count -> count.index("a-items")).count())
+                        .isOne();
+                assertThatThrownBy(() -> client.count(count -> count.index("b-live")))
+                        .hasMessageContaining("Forbidden");
+            }
         }
 
         @Test
