@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,8 +97,9 @@ final class AuditFile implements AutoCloseable {
         return !last;
     }
 
-    /** The file is opened each time, so whoever collects it may move it away. */
+    /** It all is looked up each time, so a collector may move it away, and a disk that was full at the start only delays it. */
     private void append(byte[] batch) throws IOException {
+        Files.createDirectories(Objects.requireNonNull(file.toAbsolutePath().getParent()));
         if (Files.exists(file) && Files.size(file) + batch.length > fileBytes) rotate();
         try (FileChannel out = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
             long before = out.size();

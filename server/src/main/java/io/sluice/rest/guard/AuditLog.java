@@ -5,10 +5,8 @@ import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.json.Json;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 
@@ -24,9 +22,9 @@ public final class AuditLog implements AutoCloseable {
     private final AuditFile changes;
     private final AuditFile refusals;
 
-    AuditLog(String node, Path folder) throws IOException {
+    AuditLog(String node, Path folder) {
         this.node = node;
-        Files.createDirectories(folder);
+
         changes = new AuditFile(folder.resolve("changes.jsonl"), CHANGES_FILE_BYTES, this::loss);
         refusals = new AuditFile(folder.resolve("refusals.jsonl"), REFUSALS_FILE_BYTES, this::loss);
     }

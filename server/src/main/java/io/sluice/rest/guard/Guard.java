@@ -2,7 +2,6 @@ package io.sluice.rest.guard;
 
 import io.sluice.catalog.CatalogService;
 import io.sluice.security.Security;
-import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +17,7 @@ public record Guard(
             null);
 
     /** A node without security takes no keys and keeps no audit log. */
-    public static Guard of(String node, CatalogService catalogs, @Nullable Security security, Path auditFolder)
-            throws IOException {
+    public static Guard of(String node, CatalogService catalogs, @Nullable Security security, Path auditFolder) {
         if (security == null) return NONE;
         return new Guard(new Gate(catalogs::current), new Bearers(catalogs, security), new AuditLog(node, auditFolder));
     }

@@ -43,7 +43,7 @@ final class AuditFileTest {
 
     @Test
     void linesThatTheDiskRefusedAreCountedOnceItWorks() throws Exception {
-        Path log = folder.resolve("absent/log");
+        Path log = Files.createFile(folder.resolve("no-folder")).resolve("log");
         Semaphore retried = new Semaphore(0);
         try (AuditFile file = new AuditFile(log, Long.MAX_VALUE, lost -> {
             retried.release();
@@ -51,7 +51,7 @@ final class AuditFileTest {
         })) {
             file.add(line("x"));
             retried.acquire();
-            Files.createDirectory(log.getParent());
+            Files.delete(log.getParent());
         }
         assertThat(log).hasContent("1");
     }
