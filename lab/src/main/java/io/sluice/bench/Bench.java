@@ -1,5 +1,6 @@
 package io.sluice.bench;
 
+import org.jspecify.annotations.Nullable;
 import static io.sluice.option.Arguments.require;
 
 import io.sluice.bench.measure.Count;
@@ -53,10 +54,12 @@ final class Bench implements AutoCloseable {
     final AnswerCheck check;
     final Loop updateLoop;
     final Loop markerLoop;
+ final Client markerWriter;
     final UpdateLane updateLane;
     final ServerSampler sampler;
 
     private final Vertx vertx;
+ private final @Nullable Client follower;
     private final Supplier<Client> quickClients;
     private final Ledger ledger = new Ledger();
     private final Audit audit;
@@ -80,7 +83,10 @@ final class Bench implements AutoCloseable {
         Access access = target.servers.access();
         int connections =
                 Math.clamp(TLS_CONNECTIONS_OF_ALL_PARTS / options.part().count(), 3, 16);
-        this.quickClients = () -> Client.forQuickRequests(vertx, nodes, access, connections);
+        List<Endpoint> searched = target.searched().nodes();
+ Access toSearched = target.searched().access();
+ this.quickClients = () -> Client.forQuickRequests(vertx, searched, toSearched, connections);
+ this.follower = target.follower == null ? null : new Client(vertx, searched, toSearched);
         this.admin = new Client(vertx, nodes, access);
         this.index = options.reuse
                 ? BenchIndex.find(admin, options.index)
@@ -93,22 +99,24 @@ final class Bench implements AutoCloseable {
                     IntStream.range(0, market.sellers()).anyMatch(seller -> market.shardOfSeller(seller) == shard),
                     "--aim-at names shard " + shard + ", which has no seller in this index");
         }
-        this.topology = new Topology(admin, index.name(), market.shards());
+        Client reader = follower == null ? admin : follower;
+ this.topology = new Topology(reader, index.name(), market.shards());
         // Revisions and markers must be above those of every earlier run on this index.
         long run = options.reuse ? Duration.between(FIRST_RUN, Instant.now()).toSeconds() : 1;
         this.markerNumbers = new AtomicLong(run << 24);
         this.updates = new UpdateStream(market, options.part(), run, options.seed);
         this.check = new AnswerCheck(
                 market, write -> (options.reuse || write.run() == run) && updates.mayHaveBeenWritten(write));
-        this.audit = new Audit(admin, topology, market, ledger, !options.reuse);
+        this.audit = new Audit(reader, topology, market, ledger, !options.reuse);
         this.updateLoop = Loop.open(vertx, new Client(vertx, nodes, access));
         this.markerLoop = Loop.open(vertx, quickClients.get());
+ this.markerWriter = follower == null ? markerLoop.client() : Client.forQuickRequests(vertx, nodes, access, connections);
         this.updateLane = new UpdateLane(updateLoop.client(), index, market, ledger);
         // The servers' totals are the same for every part, so the first alone counts them.
         boolean first = options.part().index() == 0;
         Client stores = new Client(vertx, first ? target.stores() : List.of(), target.storeAccess());
         this.sampler = new ServerSampler(stores, first ? admin : null, first ? target.servers.cluster() : null);
-        this.adminLoop = Loop.open(vertx, admin);
+        this.adminLoop = Loop.open(vertx, reader);
         this.refreshing = adminLoop.every(Duration.ofSeconds(1), topology::tick);
     }
 
@@ -131,7 +139,8 @@ final class Bench implements AutoCloseable {
     /** Searches are judged against the whole catalog, so every copy must have it before they start. */
     void awaitLoaded() throws IOException, InterruptedException, ExecutionException {
         if (!options.reuse) BenchIndex.awaitGreen(admin, index.name());
-        Audit.Findings findings = audit();
+        if (follower != null) index.followOn(follower);
+Audit.Findings findings = audit();
         if (findings.clean()) return;
         String first = findings.wrong().isEmpty()
                 ? findings.unreadable().getFirst()

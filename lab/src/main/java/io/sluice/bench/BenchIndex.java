@@ -90,6 +90,16 @@ record BenchIndex(String name, Shape shape) {
         return Request.of("POST", "/" + name + "/_bulk", body);
     }
 
+    /** Returns once every copy in that region serves. */
+    void followOn(Client follower) throws IOException, InterruptedException {
+        String route = "/_plugins/_replication/" + name;
+        if (find(follower, name).isEmpty()) {
+            String leader = Json.object().put("leader_alias", "leader").put("leader_index", name).toString();
+            follower.callPatiently(Request.of("PUT", route + "/_start", leader)).json();
+        }
+        awaitGreen(follower, name);
+    }
+
     static void awaitGreen(Client client, String name) throws IOException, InterruptedException {
         Duration limit = Duration.ofMinutes(10);
         Instant deadline = Instant.now().plus(limit);

@@ -32,6 +32,7 @@ final class MarkerLane {
     private record Shard(int number, String markerId, String routing, MarkerBoard board, MarkerBoard healthy) {}
 
     private final Client client;
+ private final Client writer;
     private final Topology topology;
     private final BenchIndex index;
     private final LongSupplier risingNumbers;
@@ -43,19 +44,7 @@ final class MarkerLane {
 
     private int turn;
 
-    MarkerLane(
-            Client client,
-            Topology topology,
-            BenchIndex index,
-            TrafficOptions options,
-            LongSupplier risingNumbers,
-            Meter meter) {
-        Part part = options.part();
-        this.heldNode = options.heldNode;
-        this.client = client;
-        this.topology = topology;
-        this.index = index;
-        this.risingNumbers = risingNumbers;
+    MarkerLane(Bench bench, Meter meter) { Part part = bench.options.part(); this.heldNode = bench.options.heldNode; this.client = bench.markerLoop.client(); this.writer = bench.markerWriter; this.topology = bench.topology; this.index = bench.index; this.risingNumbers = bench::nextMarker;
         this.meter = meter;
         this.shards = new Shard[index.shape().shards()];
         this.turn = part.index() * shards.length / part.count();
@@ -79,7 +68,7 @@ final class MarkerLane {
         long number = risingNumbers.getAsLong();
         String path = "/%s/_doc/%s?routing=%s&version_type=external&version=%s"
                 .formatted(index.name(), shard.markerId, shard.routing, number);
-        return client.send(null, Request.of("PUT", path, "{\"marker\":" + number + "}"))
+        return writer.send(null, Request.of("PUT", path, "{\"marker\":" + number + "}"))
                 .andThen(outcome -> {
                     Reply reply = outcome.result();
                     if (reply.ok()) {

@@ -71,7 +71,7 @@ final class Period {
         this.endNanos = windowStartNanos + options.duration.toNanos();
         this.meter = new Meter(windowStartNanos, options.duration);
         this.markers = new MarkerLane(
-                bench.markerLoop.client(), bench.topology, bench.index, options, bench::nextMarker, meter);
+                bench, meter);
     }
 
     void run(Observer observer) throws IOException, InterruptedException, ExecutionException {

@@ -176,7 +176,7 @@ final class SaleCrowd implements Crowd {
             meter = new Meter(startNanos, length);
             atTroubled = new Meter(startNanos, length);
             markers = new MarkerLane(
-                    bench.markerLoop.client(), bench.topology, bench.index, bench.options, bench::nextMarker, meter);
+                    bench, meter);
             polling = bench.markerLoop.every(Duration.ofMillis(10), markers::pollDue);
         }
 

@@ -1,5 +1,6 @@
 package io.sluice.bench;
 
+import java.nio.file.Path;
 import io.sluice.blob.s3.StoreCredentials;
 import io.sluice.client.Access;
 import io.sluice.client.Endpoint;
@@ -23,6 +24,17 @@ final class TargetOptions {
     @Option(names = "--store-url", description = "The blob store, or any process of its group, for its request counts.")
     @Nullable
     URI storeUrl;
+
+    @Option(
+            names = "--follower",
+            paramLabel = "DIR",
+            description = "A local cluster that is to follow the index. It gets the searches, marker polls and audits.")
+    @Nullable
+    Path follower;
+
+    NodeOptions searched() {
+        return follower == null ? servers : servers.forOthers(follower, List.of());
+    }
 
     List<Endpoint> stores() {
         LocalCluster cluster = servers.cluster();
