@@ -2,7 +2,7 @@ package io.sluice.launch;
 
 import static io.sluice.option.Arguments.require;
 
-import io.sluice.blob.s3.S3LeaderOptions;
+import io.sluice.option.LeaderOptions;
 import io.sluice.security.SecurityOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -73,7 +73,7 @@ public final class ClusterOptions {
     String namePrefix = "node-";
 
     @Mixin
-    S3LeaderOptions leader = new S3LeaderOptions();
+    LeaderOptions leader = new LeaderOptions();
 
     @Mixin
     SecurityOption securityOption = new SecurityOption();

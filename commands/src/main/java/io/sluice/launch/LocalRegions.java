@@ -24,7 +24,7 @@ record LocalRegions(Path directory) {
     /** A failure leaves nothing running that this has started. */
     void up(ClusterOptions options, int latencyMillis) throws IOException, InterruptedException {
         require(
-                options.storeUrl == null && options.leader.toArguments().isEmpty(),
+                options.storeUrl == null && !options.leader.areGiven(),
                 "with --regions 2, each region has a store of its own, and that is the other's leader");
         require(2 * options.nodes < PORTS_EACH, "a region can have " + (PORTS_EACH / 2 - 1) + " nodes");
         int firstPort = options.port;

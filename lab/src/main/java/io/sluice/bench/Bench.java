@@ -1,6 +1,5 @@
 package io.sluice.bench;
 
-import org.jspecify.annotations.Nullable;
 import static io.sluice.option.Arguments.require;
 
 import io.sluice.bench.measure.Count;
@@ -35,6 +34,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One generator's session: it prepares the index, is given to {@link Period}s of load, and audits the copies. */
 final class Bench implements AutoCloseable {
@@ -54,12 +54,12 @@ final class Bench implements AutoCloseable {
     final AnswerCheck check;
     final Loop updateLoop;
     final Loop markerLoop;
- final Client markerWriter;
+    final Client markerWriter;
     final UpdateLane updateLane;
     final ServerSampler sampler;
 
     private final Vertx vertx;
- private final @Nullable Client follower;
+    private final @Nullable Client follower;
     private final Supplier<Client> quickClients;
     private final Ledger ledger = new Ledger();
     private final Audit audit;
@@ -84,9 +84,9 @@ final class Bench implements AutoCloseable {
         int connections =
                 Math.clamp(TLS_CONNECTIONS_OF_ALL_PARTS / options.part().count(), 3, 16);
         List<Endpoint> searched = target.searched().nodes();
- Access toSearched = target.searched().access();
- this.quickClients = () -> Client.forQuickRequests(vertx, searched, toSearched, connections);
- this.follower = target.follower == null ? null : new Client(vertx, searched, toSearched);
+        Access toSearched = target.searched().access();
+        this.quickClients = () -> Client.forQuickRequests(vertx, searched, toSearched, connections);
+        this.follower = target.follower == null ? null : new Client(vertx, searched, toSearched);
         this.admin = new Client(vertx, nodes, access);
         this.index = options.reuse
                 ? BenchIndex.find(admin, options.index)
@@ -100,7 +100,7 @@ final class Bench implements AutoCloseable {
                     "--aim-at names shard " + shard + ", which has no seller in this index");
         }
         Client reader = follower == null ? admin : follower;
- this.topology = new Topology(reader, index.name(), market.shards());
+        this.topology = new Topology(reader, index.name(), market.shards());
         // Revisions and markers must be above those of every earlier run on this index.
         long run = options.reuse ? Duration.between(FIRST_RUN, Instant.now()).toSeconds() : 1;
         this.markerNumbers = new AtomicLong(run << 24);
@@ -110,7 +110,8 @@ final class Bench implements AutoCloseable {
         this.audit = new Audit(reader, topology, market, ledger, !options.reuse);
         this.updateLoop = Loop.open(vertx, new Client(vertx, nodes, access));
         this.markerLoop = Loop.open(vertx, quickClients.get());
- this.markerWriter = follower == null ? markerLoop.client() : Client.forQuickRequests(vertx, nodes, access, connections);
+        this.markerWriter =
+                follower == null ? markerLoop.client() : Client.forQuickRequests(vertx, nodes, access, connections);
         this.updateLane = new UpdateLane(updateLoop.client(), index, market, ledger);
         // The servers' totals are the same for every part, so the first alone counts them.
         boolean first = options.part().index() == 0;
@@ -140,7 +141,7 @@ final class Bench implements AutoCloseable {
     void awaitLoaded() throws IOException, InterruptedException, ExecutionException {
         if (!options.reuse) BenchIndex.awaitGreen(admin, index.name());
         if (follower != null) index.followOn(follower);
-Audit.Findings findings = audit();
+        Audit.Findings findings = audit();
         if (findings.clean()) return;
         String first = findings.wrong().isEmpty()
                 ? findings.unreadable().getFirst()

@@ -94,7 +94,10 @@ record BenchIndex(String name, Shape shape) {
     void followOn(Client follower) throws IOException, InterruptedException {
         String route = "/_plugins/_replication/" + name;
         if (find(follower, name).isEmpty()) {
-            String leader = Json.object().put("leader_alias", "leader").put("leader_index", name).toString();
+            String leader = Json.object()
+                    .put("leader_alias", "leader")
+                    .put("leader_index", name)
+                    .toString();
             follower.callPatiently(Request.of("PUT", route + "/_start", leader)).json();
         }
         awaitGreen(follower, name);

@@ -32,7 +32,7 @@ final class MarkerLane {
     private record Shard(int number, String markerId, String routing, MarkerBoard board, MarkerBoard healthy) {}
 
     private final Client client;
- private final Client writer;
+    private final Client writer;
     private final Topology topology;
     private final BenchIndex index;
     private final LongSupplier risingNumbers;
@@ -44,7 +44,14 @@ final class MarkerLane {
 
     private int turn;
 
-    MarkerLane(Bench bench, Meter meter) { Part part = bench.options.part(); this.heldNode = bench.options.heldNode; this.client = bench.markerLoop.client(); this.writer = bench.markerWriter; this.topology = bench.topology; this.index = bench.index; this.risingNumbers = bench::nextMarker;
+    MarkerLane(Bench bench, Meter meter) {
+        Part part = bench.options.part();
+        this.heldNode = bench.options.heldNode;
+        this.client = bench.markerLoop.client();
+        this.writer = bench.markerWriter;
+        this.topology = bench.topology;
+        this.index = bench.index;
+        this.risingNumbers = bench::nextMarker;
         this.meter = meter;
         this.shards = new Shard[index.shape().shards()];
         this.turn = part.index() * shards.length / part.count();

@@ -70,8 +70,7 @@ final class Period {
         this.windowStartNanos = startNanos + warmUp.toNanos();
         this.endNanos = windowStartNanos + options.duration.toNanos();
         this.meter = new Meter(windowStartNanos, options.duration);
-        this.markers = new MarkerLane(
-                bench, meter);
+        this.markers = new MarkerLane(bench, meter);
     }
 
     void run(Observer observer) throws IOException, InterruptedException, ExecutionException {

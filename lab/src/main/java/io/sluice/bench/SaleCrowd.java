@@ -175,8 +175,7 @@ final class SaleCrowd implements Crowd {
             endNanos = startNanos + length.toNanos();
             meter = new Meter(startNanos, length);
             atTroubled = new Meter(startNanos, length);
-            markers = new MarkerLane(
-                    bench, meter);
+            markers = new MarkerLane(bench, meter);
             polling = bench.markerLoop.every(Duration.ofMillis(10), markers::pollDue);
         }
 

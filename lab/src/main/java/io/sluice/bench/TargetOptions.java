@@ -1,6 +1,5 @@
 package io.sluice.bench;
 
-import java.nio.file.Path;
 import io.sluice.blob.s3.StoreCredentials;
 import io.sluice.client.Access;
 import io.sluice.client.Endpoint;
@@ -9,6 +8,7 @@ import io.sluice.launch.ClusterProcess;
 import io.sluice.launch.LocalCluster;
 import io.sluice.security.Security;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;

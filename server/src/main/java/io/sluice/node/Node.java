@@ -331,8 +331,8 @@ final class Node {
 
     /** Null if there is none. Its urgent requests have connections of their own, as those to this region's store do. */
     private @Nullable Bucket leaderBucket(NodeCommand options, @Nullable Security security) {
-        S3Settings settings = options.leader.toSettings(options.store, options.name, security);
-        if (settings == null) return null;
+        if (!options.leader.areGiven()) return null;
+        S3Settings settings = options.store.except(options.leader).toSettings(options.name, security);
         BlobStore urgent = new S3BlobStore(settings);
         BlobStore bulk = new S3BlobStore(settings);
         return new Bucket(fibers, priority -> priority == Priority.URGENT ? urgent : bulk, Bucket.PART_BYTES);

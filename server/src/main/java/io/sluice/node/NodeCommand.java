@@ -3,10 +3,10 @@ package io.sluice.node;
 import static io.sluice.option.Arguments.require;
 
 import io.sluice.blob.LogAllowance;
-import io.sluice.blob.s3.S3LeaderOptions;
 import io.sluice.blob.s3.S3Options;
 import io.sluice.capacity.HeapPages;
 import io.sluice.capacity.LowPriority;
+import io.sluice.option.LeaderOptions;
 import io.sluice.security.SecurityOption;
 import io.sluice.transport.HostAndPort;
 import java.io.IOException;
@@ -116,7 +116,7 @@ public final class NodeCommand implements Callable<Integer> {
     S3Options store;
 
     @Mixin
-    S3LeaderOptions leader = new S3LeaderOptions();
+    LeaderOptions leader = new LeaderOptions();
 
     @Mixin
     SecurityOption security;

@@ -1,6 +1,7 @@
 package io.sluice.blob.s3;
 
 import io.sluice.option.Arguments;
+import io.sluice.option.LeaderOptions;
 import io.sluice.security.Security;
 import java.net.URI;
 import java.nio.file.Path;
@@ -67,19 +68,14 @@ public final class S3Options {
     }
 
     /** The same, but for what is given. */
-    S3Options except(
-            List<URI> otherEndpoints,
-            @Nullable String otherBucket,
-            @Nullable String otherRegion,
-            @Nullable Path otherCredentials,
-            @Nullable Path otherCa) {
+    public S3Options except(LeaderOptions other) {
         return new S3Options(
-                otherEndpoints.isEmpty() ? endpoints : otherEndpoints,
-                otherBucket == null ? bucket : otherBucket,
-                otherRegion == null ? region : otherRegion,
-                otherCredentials == null ? credentialsFile : otherCredentials,
-                awsCredentials && otherCredentials == null,
-                otherCa == null ? trustedCa : otherCa);
+                other.endpoints.isEmpty() ? endpoints : other.endpoints,
+                other.bucket == null ? bucket : other.bucket,
+                other.region == null ? region : other.region,
+                other.credentialsFile == null ? credentialsFile : other.credentialsFile,
+                awsCredentials && other.credentialsFile == null,
+                other.trustedCa == null ? trustedCa : other.trustedCa);
     }
 
     /**

@@ -1,7 +1,5 @@
-package io.sluice.blob.s3;
+package io.sluice.option;
 
-import io.sluice.option.Arguments;
-import io.sluice.security.Security;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,39 +7,37 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** {@link S3Options} for the bucket of a cluster that this one may follow, as a picocli mixin. What is not given is as for the node's own. */
-public final class S3LeaderOptions {
+/** The bucket of a cluster that this one may follow, as a picocli mixin. What is not given is as for the node's own. */
+public final class LeaderOptions {
     @Option(
             names = "--leader-store-url",
             split = ",",
             paramLabel = "URL",
             description = "The S3 endpoint of the other region, which this cluster may follow.")
-    private List<URI> endpoints = new ArrayList<>();
+    public List<URI> endpoints = new ArrayList<>();
 
     @Option(names = "--leader-bucket", paramLabel = "BUCKET", description = "As --bucket, for the other region.")
-    private @Nullable String bucket;
+    public @Nullable String bucket;
 
     @Option(names = "--leader-region", paramLabel = "REGION", description = "As --region, for the other region.")
-    private @Nullable String region;
+    public @Nullable String region;
 
     @Option(
             names = "--leader-store-credentials",
             paramLabel = "FILE",
             description = "As --store-credentials, for the other region.")
-    private @Nullable Path credentialsFile;
+    public @Nullable Path credentialsFile;
 
     @Option(names = "--leader-store-ca", paramLabel = "FILE", description = "As --store-ca, for the other region.")
-    private @Nullable Path trustedCa;
+    public @Nullable Path trustedCa;
 
-    /** Null if no other bucket is given. */
-    public @Nullable S3Settings toSettings(S3Options own, String clientName, @Nullable Security security) {
-        if (!endpoints.isEmpty() || bucket != null)
-            return own.except(endpoints, bucket, region, credentialsFile, trustedCa)
-                    .toSettings(clientName, security);
+    /** Whether they name a bucket. It throws if they only describe one. */
+    public boolean areGiven() {
+        if (!endpoints.isEmpty() || bucket != null) return true;
         Arguments.require(
                 region == null && credentialsFile == null && trustedCa == null,
                 "the other --leader options need --leader-store-url or --leader-bucket");
-        return null;
+        return false;
     }
 
     /** The same options, for another process. */
