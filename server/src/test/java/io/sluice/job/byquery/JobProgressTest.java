@@ -2,10 +2,12 @@ package io.sluice.job.byquery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.access.Scope;
 import io.sluice.binary.AtFeatureLevel;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Formats;
 import io.sluice.id.ShardId;
+import io.sluice.indices.IndexExpression;
 import io.sluice.job.JobState;
 import io.sluice.schema.Records;
 import io.sluice.write.JobCounts;
@@ -56,6 +58,30 @@ class JobProgressTest {
         in = Decoder.message(JobRoom.stored(strict, sources));
         assertThat(Records.read(in, QueryOrder.class)).isEqualTo(strict);
         assertThat(MatchSource.readAll(in)).isEqualTo(sources);
+    }
+
+    @Test
+    @AtFeatureLevel(3)
+    void theNodeThatResumesAJobKeepsToItsSendersScope() {
+        Scope own = new Scope(List.of(new Scope.Limit("read", List.of("a-*"))));
+        var copy = new QueryOrder.Copy(
+                "a-copy", WriteCondition.Kind.NONE, "keep", List.of(), List.of(), false, Scope.NOTHING);
+        var order = new QueryOrder(
+                QueryOrder.Verb.REINDEX,
+                IndexExpression.EVERYTHING.within(own),
+                List.of(),
+                "{}",
+                null,
+                9,
+                true,
+                false,
+                5,
+                6,
+                -7,
+                copy);
+
+        assertThat(Records.read(Decoder.message(JobRoom.stored(order, List.of())), QueryOrder.class))
+                .isEqualTo(order);
     }
 
     private static QueryOrder.Copy copy(boolean requiresAlias) {
