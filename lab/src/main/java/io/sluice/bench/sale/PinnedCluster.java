@@ -30,7 +30,7 @@ public final class PinnedCluster implements AutoCloseable {
     private static final int GROUP_SIZE = 4;
     private static final String PIN = """
             taskset -pc "$CORES" $$ >/dev/null
-            if [[ -n ${LAUNCHER:-} ]]; then exec env -u BASH_ENV -u SLUICE_CLASSPATH "$LAUNCHER" "$@"; fi
+            if [[ -n ${LAUNCHER:-} && $1 == node ]]; then exec env -u BASH_ENV -u SLUICE_CLASSPATH "$LAUNCHER" "$@"; fi
             """;
 
     private final SaleOptions options;
