@@ -1,0 +1,47 @@
+# The slowest group
+
+## The problem
+
+On 300 machines with unequal hosts, [2,620 of 8,000 whole-catalog searches a second](where-the-time-goes.md#after-commit-89c3e655) were answered, while the median replica was half idle. We suspected the rule for refusing: each entrance goes by the worst of 75 reports, so one stalled copy might speak for a healthy group.
+
+**That guess was wrong.** The run's own samples, sorted by group, show a group that really was full. This is the worst one:
+
+| Node | Calls a second | Their queue, ms | Idle cores, of 4 | Withheld by its host |
+|---|---|---|---|---|
+| A replica | 1,293 | 85 | 0.8 | 0.6 |
+| A replica | 490 | 117 | 0.7 | 0.3 |
+| A replica | 159 | 181 | 0.4 | 2.4 |
+| The writer | 791 | 14 | **1.3** | 0.6 |
+
+Two things were wasted there. The writer kept searches to half its processors, counted by the clock, and so got only 0.7 cores of searching. And the group relayed as much as any other: three of its nodes made 2,700 calls a second, as many as the whole group answered.
+
+**The roofline** is what the group's four hosts give, less its routed searches and writes. By these figures that is about 4,000 a second. No rule for refusing can pass it.
+
+## The changes
+
+| Change | Why |
+|---|---|
+| A writer limits searches only while a write has lately waited 100 ms | It is asked only when its replicas have queues, and its searches have a low priority. The limit protected nothing while writes kept up |
+| A full group that is drawn to relay is drawn again, and the emptier one relays | With more draws, every entrance would pick the same group |
+| A primary fills in once the gatherer has found a replica silent | The layout says so only later, and the last replica took everything meanwhile |
+
+`LoadReport 64 85 400 --cores 4 --event noisy_hosts --times 7 --seconds 3`, with relays from 8 groups, once each. Its worst group has two hosts that withhold two thirds.
+
+| Simulated, seconds 3 to 6 | Whole-catalog searches answered, % | Their p99, ms | That group's writer is busy, % |
+|---|---|---|---|
+| Before | 41.5 | 1,376 | 63 |
+| The first two changes | 47.4 | 733 | 96 |
+
+On four real nodes of one core, the first change by itself raised an overload's goodput from 4,310 and 3,980 a second to 4,780 and 5,450. With two replicas stopped for 60% of the time it gained nothing: 3,450 both ways. The writer then filled its core, but each search cost it more than a replica, whose caches and code are in use.
+
+The third change took the mean whole-catalog p99 of a lost zone from 153 to 124 ms, over eight seeds of 24 simulated nodes. Before any change it was 147. With all three, 96 simulated nodes answer every search without a zone, where they answered 89%.
+
+## What did not help
+
+In the first three seconds of that simulation, 52% were answered. Trusting a node's level only up to twice the other copies' wait gave 45%, a longer standing queue 51%, and more eager declines 48%.
+
+## What stands in the way
+
+- The planner counts processors, and not what hosts withhold. It also leaves a group alone while one of its nodes is aside. So it would not move a shard out of such a group, which is the only way past the roofline.
+- 300 simulated nodes still refuse a fifth of whole-catalog searches in the six seconds after a zone's loss. The slowest pair is at 100% throughout, with a takeover to do, and ends about a second of work short.
+- An entrance hears of a full group only when a search that it let in has ended. So a sudden sevenfold surge on those noisy hosts has a p99 of 4 s in its first three seconds.
