@@ -99,6 +99,10 @@ final class SearchReplay {
         return isRunning() && answered() < requests.size();
     }
 
+    boolean isQuick() {
+        return cost.isQuick();
+    }
+
     boolean hasStoppedGettingQuicker() {
         return cost.hasSettled();
     }

@@ -260,6 +260,8 @@ public final class WarmUp {
             if (monitor.isOver(building, compiledMillis(), uptimeMillis())) return;
             // On a smaller machine the cost also stands still while the compiler is behind.
             if (hasCoresToSpare && !building && replay.hasStoppedGettingQuicker()) return;
+            // Real searches warm it as well from here on, and its quotes give it more of them as they get cheaper.
+            if (hasCoresToSpare && replay.isQuick() && CacheBuilders.SHARED.areIdle()) return;
             if (!building && !replay.isRunning()) replayAwaited = false;
             if (!slowStart.isWarm() && hasNoWorkYet() && rounds.areLeft()) {
                 CompilersTurn turn = new CompilersTurn();
