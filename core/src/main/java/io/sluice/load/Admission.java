@@ -153,13 +153,17 @@ public final class Admission {
         return ofHeavyCallers.computeIfAbsent(name, _ -> new FullShards());
     }
 
+    private FullShards.Times timesAt(long now) {
+        if (now - settledAt < 0) return FullShards.Times.SETTLING;
+        if (isOver(arrivals, SURGE)) return FullShards.Times.SURGE;
+        return absentShare >= OUTAGE ? FullShards.Times.OUTAGE : FullShards.Times.USUAL;
+    }
+
     private void reviewIfDue(long now) {
         long elapsed = now - reviewedAt;
         if (elapsed < REVIEW_NANOS) return;
         reviewedAt = now;
-        FullShards.Times times = now - settledAt < 0
-                ? FullShards.Times.SETTLING
-                : isOver(arrivals, SURGE) ? FullShards.Times.SURGE : FullShards.Times.USUAL;
+        FullShards.Times times = timesAt(now);
         common.review(times, elapsed, now);
         ofHeavyCallers.values().forEach(known -> known.review(times, elapsed, now));
         ofHeavyCallers.values().removeIf(FullShards::isEmpty);

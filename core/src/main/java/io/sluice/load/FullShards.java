@@ -16,6 +16,7 @@ final class FullShards {
      */
     private static final double FIRST_LENIENCE = 1.6;
 
+    private static final double FIRST_LENIENCE_IN_AN_OUTAGE = 2.4;
     private static final double SURGE_LENIENCE = 0.6;
 
     /** Only for routed searches, whose wait is twice what its level says while a node collects garbage or compiles. */
@@ -37,6 +38,8 @@ final class FullShards {
     enum Times {
         USUAL,
         SURGE,
+        /** A zone is missing, so that late answers are expected. */
+        OUTAGE,
         /** Nothing is refused where it enters. */
         SETTLING
     }
@@ -115,9 +118,12 @@ final class FullShards {
         // After an idle spell, the last level held only for a moment.
         double refusedNanos = (1 - Admission.shareAt(worst())) * Math.min((double) elapsedNanos, FALL_NANOS / 8);
         double change = (double) elapsedNanos / RISE_NANOS - refusedNanos / FALL_NANOS;
-        lenience = Math.clamp(lenience + change, LAST_LENIENCE, FIRST_LENIENCE);
-        if (times != Times.USUAL)
-            lenience = times == Times.SURGE ? Math.min(lenience, SURGE_LENIENCE) : Congestion.LIMIT;
+        lenience = switch (times) {
+            case USUAL -> Math.clamp(lenience + change, LAST_LENIENCE, FIRST_LENIENCE);
+            case SURGE -> Math.clamp(lenience + change, LAST_LENIENCE, SURGE_LENIENCE);
+            case OUTAGE -> Math.clamp(lenience + change, LAST_LENIENCE, FIRST_LENIENCE_IN_AN_OUTAGE);
+            case SETTLING -> Congestion.LIMIT;
+        };
         for (Report report : byNode.values()) {
             Congestion said = report.said;
             long age = Math.max(0, now - report.saidAt);

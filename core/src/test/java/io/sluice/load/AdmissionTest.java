@@ -71,8 +71,10 @@ class AdmissionTest {
         assertThat(share(WIDE, ALL)).isOne();
         traffic(5_000, 1);
         admission.setAbsentShare(1.0 / 3);
-        report(ALL, new Congestion(2.5, 2.5, Scope.EVERYBODY));
-        assertThat(share(WIDE, ALL)).isLessThan(0.3);
+        report(ALL, new Congestion(2.2, 2.2, Scope.EVERYBODY));
+        assertThat(share(WIDE, ALL)).isOne();
+        for (int i = 0; i < 100; i++) report(ALL, new Congestion(2.8, 2.8, Scope.EVERYBODY));
+        assertThat(share(WIDE, ALL)).as("but not for long").isLessThan(0.3);
     }
 
     @Test
