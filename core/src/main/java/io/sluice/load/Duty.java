@@ -5,6 +5,8 @@ import java.time.Duration;
 /** What a node must keep processors free for. It does so by quoting longer waits, so that searches go to other copies. */
 public enum Duty {
     NONE(1, Duration.ZERO),
+    /** It is cold, and other copies have its searches. What it adds to a quote is measured, and falls as it warms up. */
+    WARMING_UP(1, Duration.ZERO),
     /** Writes wait for its primaries. A writer that keeps up has no duty, since it is asked only when the replicas have queues. */
     BEHIND_WITH_WRITES(0.5, Duration.ZERO),
 

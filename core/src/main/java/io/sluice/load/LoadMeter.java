@@ -23,6 +23,12 @@ public final class LoadMeter {
 
     private static final double SEARCHED_SHARE = 0.02;
 
+    /** A process's first searches load classes and read whole files, and may take seconds. */
+    private static final long UNTRIED_NANOS = 500_000_000;
+
+    private static final int FEWEST_TO_JUDGE_BY = 128;
+    private static final int SLOWER_OVER_MEAN = 8;
+
     private final SearchScheduler scheduler;
     private final int processors;
     private final LongSupplier nanos;
@@ -55,7 +61,15 @@ public final class LoadMeter {
         settle(now);
         Quoted lane = isCostly ? costly : cheap;
         long wait = Math.max(scheduler.waitNanos(SearchJobKind.ofSearch(isCostly), caller), (long) owedNanos);
-        return new ExpectedWait(wait + duty.addedWaitNanos, lane.usualAfter(wait, now) + duty.addedWaitNanos);
+        long added = duty == Duty.WARMING_UP ? coldNanos() : duty.addedWaitNanos;
+        return new ExpectedWait(wait + added, lane.usualAfter(wait, now) + added);
+    }
+
+    /** What one of its slower searches would take, though it had no queue. */
+    private long coldNanos() {
+        return scheduler.totals().completed() < FEWEST_TO_JUDGE_BY
+                ? UNTRIED_NANOS
+                : (long) (SLOWER_OVER_MEAN * scheduler.meanJobNanos());
     }
 
     /**

@@ -296,6 +296,13 @@ public final class SearchScheduler {
         return workedNanos;
     }
 
+    /** By the clock, for the recent searches of the costlier kind. */
+    synchronized double meanJobNanos() {
+        return Math.max(
+                line.meterOf(SearchJobKind.ROUTED).meanNanos(),
+                line.meterOf(SearchJobKind.WIDE).meanNanos());
+    }
+
     /** Those that have not started. */
     public synchronized int queued(SearchJobKind kind) {
         return line.meterOf(kind).waiting;

@@ -65,6 +65,16 @@ class LoadMeterTest {
     }
 
     @Test
+    void aColdNodeQuotesLessAsItsSearchesGetQuicker() {
+        meter.setDuty(Duty.WARMING_UP);
+        assertThat(meter.expectedWait(false, Caller.NONE).nowNanos()).isEqualTo(500 * MILLI);
+        work(200, 20, SearchJobKind.WIDE);
+        assertThat(meter.expectedWait(false, Caller.NONE).nowNanos()).isBetween(150 * MILLI, 160 * MILLI);
+        work(200, 1, SearchJobKind.WIDE);
+        assertThat(meter.expectedWait(true, Caller.NONE).nowNanos()).isLessThan(ExpectedWait.NOTICEABLE_NANOS);
+    }
+
+    @Test
     void aShardsCostIsThatOfTheLastWholeWindow() {
         ShardId shard = new ShardId("a", 0);
         now += 5_000 * MILLI;

@@ -7,6 +7,7 @@ import io.sluice.cluster.NodeStatus.PrimaryState;
 import io.sluice.cluster.NodeStatus.PrimaryStatus;
 import io.sluice.id.ShardId;
 import io.sluice.load.Duties;
+import io.sluice.load.Duty;
 import io.sluice.load.IndexingTotals;
 import io.sluice.load.LoadMeter;
 import io.sluice.load.NodeLoad;
@@ -51,13 +52,16 @@ final class LoadWatch {
         if (cluster.isController() && !cluster.layout().controller().equals(cluster.localNode()))
             duties.onCampaigning(now);
         duties.onPrimaries(!primaries.isEmpty(), takingOver, writes.delayMillis(), now);
-        meter.setDuty(duties.duty(primaries.stream().anyMatch(this::isShorthanded), now));
+        List<ShardId> cold = warmth.coldAmong(copies);
+        meter.setDuty(
+                warmth.isOnlyWarmingUp(copies)
+                        ? Duty.WARMING_UP
+                        : duties.duty(primaries.stream().anyMatch(this::isShorthanded), now));
         Map<ShardId, Long> seqNos = new HashMap<>();
         for (CopyStatus status : copies) {
             Copy copy = replication.copy(status.shard());
             if (copy != null && status.serving()) seqNos.put(status.shard(), copy.appliedSeqNo());
         }
-        List<ShardId> cold = warmth.coldAmong(copies);
         return meter.report(warmth.isWarm(), cold, seqNos, this::indexing);
     }
 

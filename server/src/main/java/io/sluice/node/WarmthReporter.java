@@ -26,6 +26,11 @@ final class WarmthReporter {
         return slowStart.isWarm();
     }
 
+    /** Whether the process is cold, and the layout gives none of its copies any searches yet. */
+    boolean isOnlyWarmingUp(List<CopyStatus> copies) {
+        return !isWarm() && !copies.isEmpty() && copies.stream().allMatch(copy -> serviceOf(copy) == Service.WAITING);
+    }
+
     List<ShardId> coldAmong(List<CopyStatus> copies) {
         return List.copyOf(slowStart.observe(
                 copies.stream()
