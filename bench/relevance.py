@@ -36,7 +36,7 @@ WORDS = [
 ]
 TEMPLATE = (
     '{"query": {"bool": {"must": {"match": {"title": "{{words}}"}}'
-    '{{#tags.0}}, "filter": {"terms": {"tags": {{#toJson}}tags{{/toJson}} }}{{/tags.0}} }},'
+    '{{#filtered}}, "filter": {"terms": {"tags": {{#toJson}}tags{{/toJson}} }}{{/filtered}} }},'
     ' "size": {{size}}{{^size}}10{{/size}}, "sort": ["_score", "n"], "_source": false}'
 )
 METRICS = [
@@ -194,7 +194,8 @@ def outline(answer):
 
 
 def params(draw):
-    return {"words": words(draw, 1, 3), "tags": tags(draw, 0, 3)}
+    chosen = tags(draw, 0, 3)
+    return {"words": words(draw, 1, 3), "tags": chosen, "filtered": bool(chosen)}
 
 
 def templates(engine, index, draw):

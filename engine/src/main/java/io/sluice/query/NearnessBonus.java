@@ -17,13 +17,10 @@ final class NearnessBonus {
 
     /** Whether it has taken the clause, which is given as it was written and as it was compiled. */
     boolean takes(JsonNode json, Query clause) {
-        float boost = clause instanceof BoostQuery boosted ? boosted.getBoost() : 1;
-        Query plain = clause instanceof BoostQuery boosted ? boosted.getQuery() : clause;
-        // Functions whose weights are all zero would add 1.
-        if (!json.has("distance_feature") || boost == 0 || !(plain instanceof FunctionScoreQuery nearness))
-            return false;
-        return parts.add(
-                new Scoring.Part(null, nearness.scoring().parts().getFirst().function(), boost));
+        if (!json.has("distance_feature") || !(clause instanceof FunctionScoreQuery nearness)) return false;
+Scoring.Part part = nearness.scoring().parts().getFirst();
+// Functions whose weights are all zero would add 1.
+return part.weight() > 0 && parts.add(part);
     }
 
     Query addedTo(Query others) {

@@ -128,7 +128,7 @@ public final class QueryCompiler {
             case "geo_polygon" -> boosted(type, body, options -> new GeoQueries(scope).polygon(body, options));
             case "geo_shape" -> boosted(type, body, options -> new GeoQueries(scope).shape(body, options));
             case "distance_feature" ->
-                boosted(type, body, new ScoreFunctionParser(this, scope, nested)::distanceFeature);
+                named(QueryScope.options(body, type), new ScoreFunctionParser(this, scope, nested)::distanceFeature);
             case "terms_set" -> onField(type, body, null, new TermsSetParser(scope, nested)::parse);
             case "term" -> onField(type, body, "value", new TermQueries(scope)::term);
             case "knn" -> onField(type, body, null, this::knn);

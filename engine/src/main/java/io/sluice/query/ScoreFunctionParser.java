@@ -85,11 +85,12 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope, NestedQueri
                 true);
     }
 
-    /** Every document with a value matches, and scores one half at the pivot. */
+    /** Every document with a value matches, and scores one half at the pivot. Its boost is its function's weight, so that batches can score it. */
     Query distanceFeature(JsonOptions options) {
         String name = options.requireText("field");
         JsonNode origin = options.require("origin");
         JsonNode pivot = options.require("pivot");
+float boost = Queries.factor(options, "boost", 1);
         scope.countClause();
         MappedField field = scope.field(name);
         if (field == null) return MatchNoDocsQuery.INSTANCE;
@@ -107,7 +108,7 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope, NestedQueri
         }
         if (!(scale > 0)) throw options.invalid("pivot", "must be greater than zero");
         var scoring = new Scoring(
-                List.of(new Scoring.Part(null, nearness, 1)),
+                List.of(new Scoring.Part(null, nearness, boost)),
                 Scoring.Fold.FIRST,
                 Scoring.Blend.MULTIPLY,
                 Float.POSITIVE_INFINITY);

@@ -143,13 +143,18 @@ public final class FunctionScoreQuery extends Query {
     public boolean hasLooseBound() {
         int varying = 0;
         for (Scoring.Part part : scoring.parts()) {
-            if (part.function() instanceof ScoreFunction.Scripted) return true;
+            if (part.function() instanceof ScoreFunction.Scripted || isNearness(part.function())) return true;
             if (!(part.function() instanceof ScoreFunction.Constant)) varying++;
         }
         return varying > 1;
     }
 
-    /** Null if every match must be scored. */
+    private static boolean isNearness(ScoreFunction function) {
+return (function instanceof ScoreFunction.Decay decay && decay.curve() == ScoreFunction.Curve.PIVOT)
+|| (function instanceof DistanceDecay distance && distance.curve() == ScoreFunction.Curve.PIVOT);
+}
+
+/** Null if every match must be scored. */
     public @Nullable ScoreBound bound(IndexReader shard) throws IOException {
         return keepsEveryMatch() ? limits(shard).bound() : null;
     }
