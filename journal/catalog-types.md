@@ -35,4 +35,37 @@ They go by the index's edition, as [languages](languages.md#who-may-name-them) d
 
 ## Against OpenSearch
 
-`bench/relevance.py` sends generated requests to both, and compares every answer.
+`bench/relevance.py` sends generated requests to both, and compares every answer. No answer differed, with scores to one part in 100,000. With `--updates`, none differed in its total or its first 50 matches.
+
+These are milliseconds of the whole process's CPU for a request, in three rounds of 250, on 100,000 listings. Three queries in four have a shopper's words beside the clause. Both engines and the client shared two cores of a busy machine. OpenSearch 3.5.0 had served several such runs. Sluice had just started and served 15,000 searches. Its compilers were still at work, and took 0.5 to 2 ms a search in other samples.
+
+| Kind | Sluice | OpenSearch | Ratio |
+|---|---|---|---|
+| `terms_set` | 4.84, 3.56, 3.36 | 4.28, 4.36, 4.40 | 0.90 |
+| `terms_set, script` | 4.24, 5.24, 5.16 | 4.08, 6.24, 7.72 | 0.81 |
+| `distance_feature, date` | 2.08, 1.96, 3.32 | 1.36, 1.88, 2.96 | 1.19 |
+| `distance_feature, geo` | 10.12, 7.04, 7.72 | 3.72, 3.24, 3.60 | 2.36 |
+| `combined_fields` | 2.80, 1.88, 2.28 | 3.32, 2.64, 3.20 | 0.76 |
+| `search_as_you_type` | 2.60, 2.08, 1.88 | 2.64, 2.00, 3.36 | 0.82 |
+| `match_only_text` | 1.32, 1.56, 1.16 | 4.48, 3.04, 12.04 | 0.21 |
+| `token_count` | 0.84, 1.00, 1.12 | 2.04, 1.84, 2.04 | 0.50 |
+| `integer_range` | 2.40, 2.24, 1.92 | 2.48, 1.60, 2.00 | 1.08 |
+| `double_range` | 1.24, 1.20, 1.40 | 1.76, 2.20, 2.24 | 0.62 |
+| `date_range` | 1.48, 1.44, 1.40 | 2.28, 2.40, 2.36 | 0.61 |
+| `ip_range` | 1.28, 1.56, 1.80 | 2.04, 1.84, 1.48 | 0.87 |
+| `geo_shape` | 5.36, 4.96, 5.80 | 3.84, 3.88, 4.12 | 1.36 |
+| `_search/template` | 3.16, 2.72, 1.40 | 5.00, 3.32, 2.52 | 0.67 |
+| `10 in _msearch/template` | 6.80, 7.60, 5.40 | 17.40, 13.00, 19.40 | 0.40 |
+| `10 in _rank_eval` | 5.80, 7.00, 9.00 | 14.20, 13.20, 12.20 | 0.55 |
+| `_analyze with explain` | 1.80, 1.08, 1.00 | 1.88, 1.28, 1.76 | 0.79 |
+
+**The target was half of OpenSearch's CPU, and only three kinds meet it.** Loading took Sluice 76 and 64 s, and OpenSearch 78. A run on quiet cores, with both engines warm, is still owed.
+
+What the profiles show:
+
+- **`distance_feature`** scores every match, where Lucene narrows a box around the origin as the page fills. For points, distances are 31% of the node's time, and reading values 19%: a field in which some document has two has no column. Batches by themselves gained nothing there (5.5 ms of a search thread before, 5.7 after). The next step is a bound by distance among a scorer's contenders.
+- **`geo_shape`** reads the triangles of every leaf that its shape cuts. Three quarters of that went into a copy in `CheckedInput` that serves every type of element. A direct way for a few bytes took a search thread from 6.1 ms to 3.4, in a JVM that was warmer too. Beside a rare word, shapes in doc values would spare the rest.
+- **`terms_set`** beyond six terms, or with a script, runs Lucene's scorer as OpenSearch does. It needs a matcher that counts in batches.
+- **Further ranges** of a document are points, whose filter lists all its matches. A tenth of the listings in `integer_range` have two.
+
+We did not time the spelling out of `terms_set`, or `CombinedWord`, by themselves.

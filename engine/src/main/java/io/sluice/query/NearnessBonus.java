@@ -5,7 +5,6 @@ import io.sluice.query.score.FunctionScoreQuery;
 import io.sluice.query.score.Scoring;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.Query;
 
 /**
@@ -18,9 +17,9 @@ final class NearnessBonus {
     /** Whether it has taken the clause, which is given as it was written and as it was compiled. */
     boolean takes(JsonNode json, Query clause) {
         if (!json.has("distance_feature") || !(clause instanceof FunctionScoreQuery nearness)) return false;
-Scoring.Part part = nearness.scoring().parts().getFirst();
-// Functions whose weights are all zero would add 1.
-return part.weight() > 0 && parts.add(part);
+        Scoring.Part part = nearness.scoring().parts().getFirst();
+        // Functions whose weights are all zero would add 1.
+        return part.weight() > 0 && parts.add(part);
     }
 
     Query addedTo(Query others) {

@@ -90,7 +90,7 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope, NestedQueri
         String name = options.requireText("field");
         JsonNode origin = options.require("origin");
         JsonNode pivot = options.require("pivot");
-float boost = Queries.factor(options, "boost", 1);
+        float boost = Queries.factor(options, "boost", 1);
         scope.countClause();
         MappedField field = scope.field(name);
         if (field == null) return MatchNoDocsQuery.INSTANCE;

@@ -150,11 +150,11 @@ public final class FunctionScoreQuery extends Query {
     }
 
     private static boolean isNearness(ScoreFunction function) {
-return (function instanceof ScoreFunction.Decay decay && decay.curve() == ScoreFunction.Curve.PIVOT)
-|| (function instanceof DistanceDecay distance && distance.curve() == ScoreFunction.Curve.PIVOT);
-}
+        return (function instanceof ScoreFunction.Decay decay && decay.curve() == ScoreFunction.Curve.PIVOT)
+                || (function instanceof DistanceDecay distance && distance.curve() == ScoreFunction.Curve.PIVOT);
+    }
 
-/** Null if every match must be scored. */
+    /** Null if every match must be scored. */
     public @Nullable ScoreBound bound(IndexReader shard) throws IOException {
         return keepsEveryMatch() ? limits(shard).bound() : null;
     }

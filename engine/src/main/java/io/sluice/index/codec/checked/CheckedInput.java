@@ -176,20 +176,20 @@ public final class CheckedInput extends IndexInput implements RandomAccessInput 
     }
 
     /** Points are read a few bytes at a time. {@link #copy} is slow for that, since it serves every type of element. */
-@Override
-public void readBytes(long at, byte[] into, int offset, int count) throws IOException {
-MemorySegment plain = cell;
-if (count == 0 || at < from || at > to - count) {
-copy(at, ValueLayout.JAVA_BYTE, into, offset, count);
-} else if (plain == null) {
-System.arraycopy(window, (int) (at - origin), into, offset, count);
-} else {
-try {
-MemorySegment.copy(plain, ValueLayout.JAVA_BYTE, start + at, into, offset, count);
-} catch (IllegalStateException _) {
-afterADrop().readBytes(at, into, offset, count);
-}
-}
+    @Override
+    public void readBytes(long at, byte[] into, int offset, int count) throws IOException {
+        MemorySegment plain = cell;
+        if (count == 0 || at < from || at > to - count) {
+            copy(at, ValueLayout.JAVA_BYTE, into, offset, count);
+        } else if (plain == null) {
+            System.arraycopy(window, (int) (at - origin), into, offset, count);
+        } else {
+            try {
+                MemorySegment.copy(plain, ValueLayout.JAVA_BYTE, start + at, into, offset, count);
+            } catch (IllegalStateException _) {
+                afterADrop().readBytes(at, into, offset, count);
+            }
+        }
     }
 
     private void copy(long first, ValueLayout element, Object array, int offset, int count) throws IOException {
