@@ -157,6 +157,13 @@ public final class TermList implements Accountable {
         return ~low;
     }
 
+    /** It means nothing, but reading it brings the terms at so many places into the processor's cache. */
+    public long sumOfInitials(int[] places, int count) {
+        long sum = 0;
+        for (int i = 0; i < count && text.length > 0; i++) sum += text[Math.min(text.length - 1, starts[places[i]])];
+        return sum;
+    }
+
     /** It reads no more than so many bytes of its own term. */
     private int compare(int place, int length, BytesRef other) {
         int start = starts[place];

@@ -12,6 +12,7 @@ import java.math.BigInteger;
 import java.util.function.ToDoubleFunction;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.BitMixer;
+import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.internal.hppc.LongHashSet;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ final class Cardinality implements Aggregation {
         private final LeafReaderContext segment;
         private SegmentColumns.@Nullable Terms packed;
         private Column.@Nullable Cursor file;
+        private final LongArrayList ids = new LongArrayList(0);
 
         Values(Column column, SegmentColumns.@Nullable Keywords inMemory, LeafReaderContext segment) {
             this.column = column;
@@ -76,7 +78,12 @@ final class Cardinality implements Aggregation {
             if (packed == null) return false;
             Distinct distinct = (Distinct) tally;
             long[] hashes = packed.dictionary().hashes();
-            int lacking = packed.column().forEachId(batch, id -> distinct.addHash(hashes[id]));
+            ids.elementsCount = 0;
+            ids.ensureCapacity(batch.size());
+            int lacking = packed.column().forEachId(batch, ids::add);
+            // They are read apart from the rest, so that the cache misses overlap.
+            for (int i = 0; i < ids.size(); i++) ids.buffer[i] = hashes[(int) ids.buffer[i]];
+            distinct.addHashes(ids.buffer, ids.size());
             String missing = ((KeywordColumn) column).missing();
             if (lacking > 0 && missing != null) distinct.addHash(hash(missing));
             return true;
@@ -106,6 +113,16 @@ final class Cardinality implements Aggregation {
 
         Distinct(Workspace workspace) {
             this.workspace = workspace;
+        }
+
+        void addHashes(long[] some, int count) {
+            int before = hashes.size();
+            int next = 0;
+            if (registers.length == 0) hashes.ensureCapacity((int) Math.min(threshold + 1L, (long) before + count));
+            while (registers.length == 0 && next < count && hashes.size() <= threshold) hashes.add(some[next++]);
+            workspace.charge(2L * Long.BYTES * (hashes.size() - before));
+            if (hashes.size() > threshold) switchToSketch();
+            while (next < count) addHash(some[next++]);
         }
 
         void addHash(long hash) {

@@ -165,14 +165,13 @@ record Formula(List<Word> words, Node root) {
         }
 
         /** Returns the sheet for the parts. */
-        private Sheet clear(int size) {
+        private Sheet reserve(int size) {
             if (result.length < size) {
                 int room = Math.max(size, 4 * result.length);
                 sums = new double[room];
                 counts = new int[room];
                 result = new float[room];
             }
-            Arrays.fill(sums, 0, size, 0);
             if (inner == null) inner = new Sheet();
             inner.nothing = nothing;
             return inner;
@@ -184,6 +183,18 @@ record Formula(List<Word> words, Node root) {
         float[] score(float[][] words, int size, Sheet sheet);
 
         List<Node> parts();
+
+        /** Whether some part adds to the score of a document that would match without it. */
+        default boolean hasSpareParts() {
+            boolean own = switch (this) {
+                case One _ -> false;
+                case Sum sum -> sum.least < sum.parts.size();
+                case Best best -> best.shareOfOthers != 0;
+                case Bonus _ -> true;
+            };
+            for (Node part : parts()) own = own || part.hasSpareParts();
+            return own;
+        }
 
         default void addWordsTo(BitSet words) {
             for (Node part : parts()) part.addWordsTo(words);
@@ -210,43 +221,65 @@ record Formula(List<Word> words, Node root) {
     record Sum(List<Node> parts, int least) implements Node {
         @Override
         public float[] score(float[][] words, int size, Sheet sheet) {
-            Sheet inner = sheet.clear(size);
+            if (parts.size() == 1 && least == 1) return parts.getFirst().score(words, size, sheet);
+            Sheet inner = sheet.reserve(size);
             double[] sums = sheet.sums;
             int[] matching = sheet.counts;
-            Arrays.fill(matching, 0, size, 0);
             int present = 0;
             for (Node part : parts) {
                 float[] scores = part.score(words, size, inner);
-                if (sheet.isNothing(scores)) continue;
-                present++;
-                // Each loop by itself, and with no branch, is one that the compiler turns into vector instructions.
-                for (int i = 0; i < size; i++) sums[i] += Math.max(0, scores[i]);
-                for (int i = 0; i < size; i++) {
-                    int differing = Float.floatToRawIntBits(scores[i]) ^ Float.floatToRawIntBits(ABSENT);
-                    matching[i] += (differing | -differing) >>> 31;
-                }
+                if (!sheet.isNothing(scores)) add(scores, size, present++ == 0, sums, matching);
+                else if (least == parts.size()) return scores;
             }
+            if (present == 0) Arrays.fill(matching, 0, size, 0);
             if (present < least && sheet.nothing != null) return sheet.nothing;
             float[] result = sheet.result;
-            for (int i = 0; i < size; i++) result[i] = matching[i] < least ? ABSENT : (float) sums[i];
+            for (int i = 0; i < size; i++) result[i] = (float) sums[i];
+            for (int i = 0; i < size; i++) result[i] = absentIf((matching[i] - least) >> 31, result[i]);
             return result;
+        }
+
+        /** Each loop by itself, and with no branch, is one that the compiler turns into vector instructions. */
+        private static void add(float[] scores, int size, boolean first, double[] sums, int[] matching) {
+            if (first) {
+                Arrays.fill(sums, 0, size, 0);
+                Arrays.fill(matching, 0, size, 0);
+            }
+            for (int i = 0; i < size; i++) sums[i] += Math.max(0, scores[i]);
+            for (int i = 0; i < size; i++) {
+                int differing = Float.floatToRawIntBits(scores[i]) ^ Float.floatToRawIntBits(ABSENT);
+                matching[i] += (differing | -differing) >>> 31;
+            }
+        }
+
+        /** The condition is all ones or zero. Which documents have a word cannot be predicted. */
+        private static float absentIf(int condition, float score) {
+            return Float.intBitsToFloat(
+                    (Float.floatToRawIntBits(score) & ~condition) | (Float.floatToRawIntBits(ABSENT) & condition));
         }
     }
 
     record Best(List<Node> parts, float shareOfOthers) implements Node {
         @Override
         public float[] score(float[][] words, int size, Sheet sheet) {
-            Sheet inner = sheet.clear(size);
+            Sheet inner = sheet.reserve(size);
             float[] best = sheet.result;
-            Arrays.fill(best, 0, size, ABSENT);
             double[] others = sheet.sums;
+            int present = 0;
             for (Node part : parts) {
                 float[] scores = part.score(words, size, inner);
                 if (sheet.isNothing(scores)) continue;
+                if (++present == 1) {
+                    System.arraycopy(scores, 0, best, 0, size);
+                    continue;
+                }
+                if (present == 2) Arrays.fill(others, 0, size, 0);
                 for (int i = 0; i < size; i++) others[i] += Math.max(0, Math.min(best[i], scores[i]));
                 for (int i = 0; i < size; i++) best[i] = Math.max(best[i], scores[i]);
             }
-            for (int i = 0; i < size; i++) best[i] = (float) (best[i] + others[i] * shareOfOthers);
+            if (present == 0 && sheet.nothing != null) return sheet.nothing;
+            if (present == 0) Arrays.fill(best, 0, size, ABSENT);
+            if (present > 1) for (int i = 0; i < size; i++) best[i] = (float) (best[i] + others[i] * shareOfOthers);
             return best;
         }
     }
@@ -254,7 +287,7 @@ record Formula(List<Word> words, Node root) {
     record Bonus(Node required, Node optional) implements Node {
         @Override
         public float[] score(float[][] words, int size, Sheet sheet) {
-            Sheet inner = sheet.clear(size);
+            Sheet inner = sheet.reserve(size);
             float[] result = sheet.result;
             System.arraycopy(required.score(words, size, inner), 0, result, 0, size);
             float[] extra = optional.score(words, size, inner);

@@ -2,6 +2,7 @@ package io.sluice.search.best;
 
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
+import io.sluice.search.match.MatchList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Scores a formula of {@link ListedWord}s, a word at a time. The costly ones come last, and only for the documents that they could lift far enough. */
 final class FormulaScorer implements ListScorer {
+    /** Essential words lead only if they have so many times fewer postings, since the clauses may also skip by impacts. */
+    private static final int GAIN_OF_ESSENTIALS = 3;
+
     private final List<ListedWord> words = new ArrayList<>();
     private final PostingsBatch postingsBatch = new PostingsBatch();
     private final Formula.Sheet sheet = new Formula.Sheet();
@@ -23,6 +27,10 @@ final class FormulaScorer implements ListScorer {
 
     private final BitSet wordsInUse = new BitSet();
     private float least;
+
+    private final Conditions shard;
+    private @Nullable EssentialWords essentials;
+    private boolean soughtEssentials;
 
     /** Each word's, for the batch in hand. */
     private final float[][] scores;
@@ -36,6 +44,7 @@ final class FormulaScorer implements ListScorer {
 
     FormulaScorer(Formula formula, Conditions shard) throws IOException {
         for (Formula.Word word : formula.words()) words.add(ListedWord.of(word, shard));
+        this.shard = shard;
         this.root = formula.root();
         this.competitive = new CompetitiveCondition(words);
         this.scores = new float[words.size()][];
@@ -59,7 +68,22 @@ final class FormulaScorer implements ListScorer {
     /** The same for a score that is no lower than the minimum competitive score. */
     @Nullable
     Condition reaching(float score) throws IOException {
-        return competitive.of(root, score);
+        Condition byClauses = competitive.of(root, score);
+        if (byClauses == null || !(score > 0) || !root.hasSpareParts()) return byClauses;
+        EssentialWords.Split split = splitBelow(score);
+        return split != null
+                        && split.postings() * GAIN_OF_ESSENTIALS
+                                < MatchList.bound(byClauses, shard.termStates().largest())
+                ? new Condition.All(List.of(split.having(), byClauses), List.of())
+                : byClauses;
+    }
+
+    /** Null if its words cannot be told apart so. */
+    EssentialWords.@Nullable Split splitBelow(float score) throws IOException {
+        if (!soughtEssentials)
+            essentials = EssentialWords.of(words, shard.termStates().largest());
+        soughtEssentials = true;
+        return essentials == null ? null : essentials.below(root, score);
     }
 
     @Override

@@ -24,6 +24,10 @@ final class ListRescorer implements ListScorer {
     private static final float USUAL_SHARE = 0.6f;
 
     private static final float RISE_FOR_A_NEW_FLOOR = 1.02f;
+    /** Words that together give less than this share of the most are light, as a description is beside a boosted title. */
+    private static final float LIGHT_SHARE = 0.4f;
+
+    private static final int LEAST_DOCS_TO_SPLIT = 128;
 
     private final ListScorer words;
     private final FunctionScoreQuery query;
@@ -42,6 +46,9 @@ final class ListRescorer implements ListScorer {
     private FunctionLimits.@Nullable Floor floor;
 
     private float barOfFloor;
+    private boolean soughtSplit;
+    private EssentialWords.@Nullable Split split;
+    private float[] mostOfWords = {};
     private float[] scores = {};
     private float[] ofHopeful = {};
     private int[] aboveFloor = {};
@@ -144,6 +151,7 @@ final class ListRescorer implements ListScorer {
         ListedFunctions.Cursor outer = functions.open(segment);
         boolean needsWords = functions.needsScores() || leastOfWords >= 0;
         Cursor inner = needsWords ? words.open(segment) : null;
+        Bounds bounds = new Bounds(segment);
         return (docs, size) -> {
             docsBeforeBounding -= size;
             scores = ArrayUtil.grow(scores, size);
@@ -154,13 +162,43 @@ final class ListRescorer implements ListScorer {
             // A floor has told already all that a single function could.
             int count =
                     bar > 0 && functions.boundsEach() && query.hasLooseBound() && words instanceof FormulaScorer terms
-                            ? functionsFirst(docs, size, terms.most(), inner, outer)
+                            ? functionsFirst(docs, size, bounds.of(terms, docs, size), inner, outer)
                             : wordsFirst(docs, size, inner, outer);
             if (count > 0) outer.finish(hopeful, ofHopeful, count, leastOfWords);
             Arrays.fill(scores, 0, size, Formula.ABSENT);
             for (int i = 0; i < count; i++) scores[places[i]] = ofHopeful[i];
             return scores;
         };
+    }
+
+    /** Bounds what the words give each document of a segment. Most have only the commonest, which count least. */
+    private final class Bounds {
+        private final LeafReaderContext segment;
+        private ShardWord.@Nullable Cursor weighty;
+
+        Bounds(LeafReaderContext segment) {
+            this.segment = segment;
+        }
+
+        float[] of(FormulaScorer terms, int[] docs, int size) throws IOException {
+            if (!soughtSplit && size >= Thresholds.size(LEAST_DOCS_TO_SPLIT, 1)) {
+                soughtSplit = true;
+                split = terms.splitBelow(LIGHT_SHARE * terms.most());
+                if (split != null && split.mostOfOthers() == 0) split = null;
+            }
+            mostOfWords = ArrayUtil.grow(mostOfWords, size);
+            float[] most = mostOfWords;
+            if (split == null) {
+                Arrays.fill(most, 0, size, terms.most());
+                return most;
+            }
+            if (weighty == null)
+                weighty = new ConstantWord(split.having(), terms.most()).open(segment, new PostingsBatch());
+            weighty.score(docs, size, most);
+            float ofOthers = split.mostOfOthers();
+            for (int i = 0; i < size; i++) most[i] = Math.max(most[i], ofOthers);
+            return most;
+        }
     }
 
     private float[] withoutWords(int[] docs, int size, ListedFunctions.Cursor outer) throws IOException {
@@ -185,7 +223,7 @@ final class ListRescorer implements ListScorer {
     }
 
     /** Likewise. Functions differ far more between documents than words do, so few are left whose words must be scored. */
-    private int functionsFirst(int[] docs, int size, float most, Cursor inner, ListedFunctions.Cursor outer)
+    private int functionsFirst(int[] docs, int size, float[] most, Cursor inner, ListedFunctions.Cursor outer)
             throws IOException {
         outer.begin(docs, size);
         int count = outer.keepReaching(bar, most, size, places);

@@ -65,8 +65,8 @@ final class ListedFunctions {
             program.begin(size);
         }
 
-        /** Goes on with those that may get the least score, or fail, if their query gives at most so much. Returns how many places it lists. */
-        int keepReaching(float least, float mostOfQuery, int size, int[] places) {
+        /** Goes on with those that may get the least score, or fail, if their query gives each at most so much. Returns how many places it lists. */
+        int keepReaching(float least, float[] mostOfQuery, int size, int[] places) {
             BatchProgram begun = Objects.requireNonNull(program);
             atZero = ArrayUtil.grow(atZero, size);
             System.arraycopy(begun.finish(0, size), 0, atZero, 0, size);

@@ -127,19 +127,26 @@ final class Planner {
         };
     }
 
-    /** Nothing can skip by a key that is computed, and little by functions with a loose bound. And where notes lead a scan, it skips most matches for less than the others do. */
+    /** Nothing can skip by a key that is computed, and little by functions. And where notes lead a scan, it skips most matches for less than the others do. */
     private static boolean scanIsBest(HitSearch search) throws IOException {
         FirstKey key = FirstKey.of(search.order().getSort()[0], search.group());
         if (key == null) return false;
-        if (key instanceof FirstKey.Score && hasLooseBound(search.query())) return true;
+        if (key instanceof FirstKey.Score && scansFunctions(search)) return true;
         return key.isComputed()
                 || search.group().all(shard -> isLedByNotes(shard, search.query()) || ranksASet(shard, search.query()));
     }
 
-    private static boolean hasLooseBound(Conjunction query) {
-        return query.scored instanceof FunctionScoreQuery rescored
+    /** {@link Hits#TOP_SCORES} reads each candidate's values from the file by itself, where a scan takes batches from columns. */
+    private static boolean scansFunctions(HitSearch search) throws IOException {
+        return search.query().scored instanceof FunctionScoreQuery rescored
                 && rescored.keepsEveryMatch()
-                && rescored.hasLooseBound();
+                && (rescored.hasLooseBound()
+                        || search.group().all(shard -> goesByImpacts(shard, search.query(), rescored)));
+    }
+
+    private static boolean goesByImpacts(ShardScanner shard, Conjunction query, Query scored) throws IOException {
+        return ListScorer.goesByImpacts(shard.rewrite(scored), shard.conditions())
+                && OpeningCost.isLow(shard.conditionOf(query));
     }
 
     /** The other strategies would have Lucene unite a set's documents again, each time that they open it. */
@@ -193,8 +200,7 @@ final class Planner {
                 && scored != null
                 && search.group()
                         .all(shard -> (sorted || ListScorer.isLayered(shard.rewrite(scored)))
-                                && ListScorer.goesByImpacts(shard.rewrite(scored), shard.conditions())
-                                && OpeningCost.isLow(shard.conditionOf(query)));
+                                && goesByImpacts(shard, query, scored));
     }
 
     /** How one shard feeds a collector that must be offered every match which it does not rule out itself. */

@@ -15,6 +15,9 @@ final class FuzzyWord {
 
     final int maxEdits;
     final int outline;
+    /** Room for the places of terms that may be near. */
+    final int[] candidates = new int[3 * Long.SIZE];
+
     private final int[] word;
     private final int fixed;
     private final boolean transpositions;

@@ -1,6 +1,7 @@
 package io.sluice.search.term;
 
 import io.sluice.query.clause.TermList;
+import io.sluice.search.column.DocLanes;
 import java.io.IOException;
 import java.util.function.ObjIntConsumer;
 import org.apache.lucene.index.Terms;
@@ -107,15 +108,25 @@ final class Vocabulary implements Accountable {
     /** Tells of each term that is near enough to the word. The bytes are not to be changed, and last. */
     void findNeighbours(FuzzyWord word, ObjIntConsumer<BytesRef> termAndEdits) {
         int end = terms.endOf(word.prefix);
-        BytesRef term = new BytesRef();
-        for (int from = terms.startOf(word.prefix); from < end; from += Long.SIZE) {
-            long near = OutlineLanes.near(outlines, from, word.outline, word.maxEdits);
-            if (end - from < Long.SIZE) near &= (1L << (end - from)) - 1;
-            for (; near != 0; near &= near - 1) {
-                int place = from + Long.numberOfTrailingZeros(near);
-                int edits = word.editsTo(terms.term(place, term));
-                if (edits <= word.maxEdits) termAndEdits.accept(terms.term(place), edits);
+        int[] places = word.candidates;
+        for (int from = terms.startOf(word.prefix); from < end; ) {
+            int count = 0;
+            for (; from < end && count <= places.length - Long.SIZE; from += Long.SIZE) {
+                long near = OutlineLanes.near(outlines, from, word.outline, word.maxEdits);
+                if (end - from < Long.SIZE) near &= (1L << (end - from)) - 1;
+                for (; near != 0; near &= near - 1) places[count++] = from + Long.numberOfTrailingZeros(near);
             }
+            compare(word, places, count, termAndEdits);
+        }
+    }
+
+    /** They are fetched first, so that their cache misses overlap. */
+    private void compare(FuzzyWord word, int[] places, int count, ObjIntConsumer<BytesRef> termAndEdits) {
+        DocLanes.use(terms.sumOfInitials(places, count));
+        BytesRef term = new BytesRef();
+        for (int i = 0; i < count; i++) {
+            int edits = word.editsTo(terms.term(places[i], term));
+            if (edits <= word.maxEdits) termAndEdits.accept(terms.term(places[i]), edits);
         }
     }
 }
