@@ -49,9 +49,7 @@ public final class MappedDate extends MappedNumber {
 
     @Override
     public Query termsQuery(List<String> values, LongSupplier nowMillis) {
-        var any = new BooleanQuery.Builder();
-        for (String value : values) any.add(termQuery(value, nowMillis), BooleanClause.Occur.SHOULD);
-        return new ConstantScoreQuery(any.build());
+        return anyTermQuery(values, nowMillis);
     }
 
     @Override

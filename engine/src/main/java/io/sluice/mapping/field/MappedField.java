@@ -1,5 +1,7 @@
 package io.sluice.mapping.field;
 
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -247,7 +249,14 @@ public abstract non-sealed class MappedField implements Mapped {
         return copyTo;
     }
 
-    final void requireSearchable() {
+    /** A {@link #termsQuery} for a type whose values cannot be put into one set. */
+final Query anyTermQuery(List<String> values, LongSupplier nowMillis) {
+var any = new BooleanQuery.Builder();
+for (String value : values) any.add(termQuery(value, nowMillis), BooleanClause.Occur.SHOULD);
+return new ConstantScoreQuery(any.build());
+}
+
+final void requireSearchable() {
         if (!searchable())
             throw new IllegalArgumentException("Cannot search on field [" + name + "] since it is not indexed");
     }

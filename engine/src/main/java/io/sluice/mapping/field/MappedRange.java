@@ -163,9 +163,7 @@ public final class MappedRange extends MappedField {
 
     @Override
     public Query termsQuery(List<String> values, LongSupplier nowMillis) {
-        var any = new BooleanQuery.Builder();
-        for (String value : values) any.add(termQuery(value, nowMillis), BooleanClause.Occur.SHOULD);
-        return new ConstantScoreQuery(any.build());
+        return anyTermQuery(values, nowMillis);
     }
 
     @Override
