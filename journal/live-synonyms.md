@@ -46,8 +46,17 @@ What is left is spread over hashing, stemming, splitting, sorting and the FST, n
 
 | | |
 |---|---|
-| From sending 100,000 rules to the acknowledgment | 3.8 s on cold nodes, then 2.6 to 3.2 |
+| From sending 100,000 rules to the acknowledgment | 3.8 s at first, then 2.6 to 3.2 |
 | Searches | 1,361, of which none failed, was stale or mixed versions |
 | Their median before and during a change | 10 to 34 ms, and 18 to 31. The worst during one was 236 ms |
 
-With Lucene's builder and twice the searches, the same took 11 to 25 s.
+That cluster had run before, and was started again. Two later runs began with new clusters, and no search of theirs failed, was stale or mixed versions either:
+
+| Nodes on the two cores | Seconds for each change in turn |
+|---|---|
+| Three | **10.4, 7.5, 5.1**, 3.9, 3.5 |
+| One | 2.7, 1.8, 2.1, 1.7 |
+
+So three new nodes with two thirds of a core each miss the target at first. Each used 6 to 7 s of CPU during its first change and 2 during its fifth, most likely because its JVM was still compiling. Many nodes with cores of their own have not been tried.
+
+With Lucene's builder and twice the searches, three new nodes took 11 to 25 s.

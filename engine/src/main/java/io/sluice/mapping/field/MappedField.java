@@ -1,7 +1,5 @@
 package io.sluice.mapping.field;
 
-import org.apache.lucene.search.BooleanClause;
-import org.apache.lucene.search.BooleanQuery;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -15,6 +13,8 @@ import org.apache.lucene.document.Field;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.Query;
@@ -250,13 +250,13 @@ public abstract non-sealed class MappedField implements Mapped {
     }
 
     /** A {@link #termsQuery} for a type whose values cannot be put into one set. */
-final Query anyTermQuery(List<String> values, LongSupplier nowMillis) {
-var any = new BooleanQuery.Builder();
-for (String value : values) any.add(termQuery(value, nowMillis), BooleanClause.Occur.SHOULD);
-return new ConstantScoreQuery(any.build());
-}
+    final Query anyTermQuery(List<String> values, LongSupplier nowMillis) {
+        var any = new BooleanQuery.Builder();
+        for (String value : values) any.add(termQuery(value, nowMillis), BooleanClause.Occur.SHOULD);
+        return new ConstantScoreQuery(any.build());
+    }
 
-final void requireSearchable() {
+    final void requireSearchable() {
         if (!searchable())
             throw new IllegalArgumentException("Cannot search on field [" + name + "] since it is not indexed");
     }
