@@ -1,5 +1,7 @@
 package io.sluice.warmup;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.sluice.http.Vertxes;
@@ -29,8 +31,16 @@ final class SurgeDrill {
     /** The cost of one has stopped falling by then. */
     static final int CONNECTIONS = 3_000;
 
-    /** It then takes a twentieth of a core. */
-    static final Duration PAUSE = Duration.ofMillis(10);
+    /** One at a time, each would find its threads asleep and their caches cold. */
+    private static final int AT_ONCE = 100;
+
+    /** A node that is less busy can take three times its load, and no search waits. */
+    private static final double BUSY_SHARE = 1.0 / 3;
+
+    /** Between bursts, on a busy node. */
+    static final Duration PAUSE = Duration.ofSeconds(1);
+
+    private static final int MOST_PAUSES = 10;
 
     private static final byte[] SEARCH = """
             POST /drill/_search?routing=1 HTTP/1.1\r
@@ -62,11 +72,22 @@ final class SurgeDrill {
             int refused = 0;
             for (int i = 0; i < connections && wanted.getAsBoolean(); i++) {
                 if (isRefusedAt(loopback, server.port())) refused++;
-                LockSupport.parkNanos(pause.toNanos());
+                if (i % AT_ONCE == AT_ONCE - 1) rest(pause);
             }
             return refused;
         } finally {
             vertx.close().await();
+        }
+    }
+
+    /** At the quickest pace the drill is a fifth of what a lightly loaded node uses (journal/second-minute.md). */
+    private static void rest(Duration pause) {
+        var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        for (int pauses = 0; pauses < MOST_PAUSES; pauses++) {
+            long before = system.getProcessCpuTime();
+            LockSupport.parkNanos(pause.toNanos());
+            double busyNanos = (double) (system.getProcessCpuTime() - before) / system.getAvailableProcessors();
+            if (busyNanos >= BUSY_SHARE * (double) pause.toNanos()) return;
         }
     }
 
