@@ -42,6 +42,9 @@ public final class CopyChooser {
     /** Counted against a copy that is still warming up. It is slow, but better than a refusal by the others. */
     private static final long COLD_COPY_WAIT_NANOS = 3 * ExpectedWait.NOTICEABLE_NANOS;
 
+    /** A copy in a preferred zone always wins the draw, and loses a search only by a long wait. */
+    private static final double LOT_AT_HOME = 1e-9;
+
     private final ClusterView cluster;
     private final LocalCopies copies;
     private final Peers peers;
@@ -86,8 +89,9 @@ public final class CopyChooser {
         boolean aggregates = !search.task().body().aggregations().isEmpty();
         // Cheap searches stay with the replicas: clients bring them there, and passing one on costs as much as
         // answering it.
+        String home = preference.kind() == Preference.Kind.ZONE ? zoneOf(cluster.localNode(), layout) : null;
         boolean primaryFillsIn =
-                search.task().wide() && preference.letsPrimaryStandIn() && lacksReplica(layout, assignment, now);
+                search.task().wide() && preference.letsPrimaryStandIn() && (home != null || lacksReplica(layout, assignment, now));
         boolean spareReplicas = primaryFillsIn && layout.isShorthanded(assignment);
         List<Candidate> candidates = new ArrayList<>();
         for (String node : assignment.copies()) {
@@ -106,12 +110,13 @@ public final class CopyChooser {
             long wait = quoted != null ? quoted : peer.waitNanos(search.task().wide(), now);
             if (layout.isSlow(node)) wait += SLOW_NODE_WAIT_NANOS;
             else if (cold) wait += COLD_COPY_WAIT_NANOS;
+            double odds = home != null && home.equals(zoneOf(node, layout)) ? LOT_AT_HOME : 1;
             candidates.add(new Candidate(
                     peer,
                     likely ? tier : tier + DOUBTFUL,
                     aggregates && !sticky ? shardsOn.applyAsInt(peer) / AGGREGATED_SHARDS_PER_CALL : 0,
                     sticky ? 0 : wait + (spared ? RESERVE_WAIT_NANOS : 0),
-                    local && !sticky ? 0 : Selector.lot(seed, node),
+                    local && !sticky ? 0 : odds * Selector.lot(seed, node),
                     reserve || cold,
                     quoted != null));
         }
@@ -157,9 +162,13 @@ public final class CopyChooser {
         long now = peers.now();
         return Sections.of(search, layout, target -> {
             Choice choice = choose(target, search, seed, now, _ -> 0);
-            Layout.Member member = choice == null ? null : layout.nodes().get(choice.peer().name);
-            return member == null ? "" : member.zone();
+            return choice == null ? "" : zoneOf(choice.peer().name, layout);
         });
+    }
+
+    private static String zoneOf(String node, Layout layout) {
+        Layout.Member member = layout.nodes().get(node);
+        return member == null ? "" : member.zone();
     }
 
     /**

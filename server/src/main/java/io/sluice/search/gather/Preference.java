@@ -29,6 +29,12 @@ public record Preference(Set<Integer> shards, Kind kind, List<String> nodes, Str
         PRIMARY_FIRST,
         PRIMARY,
         LOCAL,
+        /**
+         * The gatherer's own zone, where in a wide search the primary counts as a replica. Among 12 nodes it cut the bytes that cross
+         * zones by 60 to 85%, for the same CPU. It is not the default, since writers then search beside their writes, and it uses no
+         * relays. Use it where that traffic is billed and writers have cores to spare (journal/choosing-by-zone.md).
+         */
+        ZONE,
         ONLY_LOCAL,
         PREFER_NODES,
         ONLY_NODES,
@@ -58,6 +64,7 @@ public record Preference(Set<Integer> shards, Kind kind, List<String> nodes, Str
             case "_primary_first" -> Kind.PRIMARY_FIRST;
             case "_primary" -> Kind.PRIMARY;
             case "_local" -> Kind.LOCAL;
+            case "_zone" -> Kind.ZONE;
             case "_only_local" -> Kind.ONLY_LOCAL;
             case "_prefer_nodes:" -> Kind.PREFER_NODES;
             case "_only_nodes:" -> Kind.ONLY_NODES;
@@ -90,7 +97,7 @@ public record Preference(Set<Integer> shards, Kind kind, List<String> nodes, Str
     int tier(String node, boolean primary, boolean local) {
         int replicasFirst = primary ? 2 : 1;
         return switch (kind) {
-            case REPLICA_FIRST, STICKY -> replicasFirst;
+            case REPLICA_FIRST, ZONE, STICKY -> replicasFirst;
             case REPLICA -> primary ? EXCLUDED : 0;
             case PRIMARY_FIRST -> primary ? 0 : 1;
             case PRIMARY -> primary ? 0 : EXCLUDED;
@@ -115,7 +122,7 @@ public record Preference(Set<Integer> shards, Kind kind, List<String> nodes, Str
 
     /** Whether the primary's copy may take what the replicas decline, or the place of one that is missing. */
     boolean letsPrimaryStandIn() {
-        return kind == Kind.REPLICA_FIRST || kind == Kind.LOCAL;
+        return kind == Kind.REPLICA_FIRST || kind == Kind.LOCAL || kind == Kind.ZONE;
     }
 
     private boolean names(String node, boolean local) {

@@ -121,6 +121,24 @@ class CopyChooserTest implements LocalCopies {
     }
 
     @Test
+    void aSearchThatPrefersItsZoneLeavesItOnlyForALongWait() {
+        place("other", "third");
+        for (String name : List.of("here", "third"))
+            layout.nodes().put(name, new Layout.Member(name, "home", "", "", true, false));
+        assertThat(draws("_zone")).containsOnly("third");
+        expect("third", 40);
+        assertThat(draws("_zone")).containsOnly("other");
+
+        layout.nodes().put("third", new Layout.Member("third", "away", "", "", true, false));
+        layout.nodes().put("primary", new Layout.Member("primary", "home", "", "", true, false));
+        assertThat(draws("_zone")).doesNotContain("primary");
+        wide = true;
+        assertThat(draws("_zone")).containsOnly("primary");
+        decline("primary", 40);
+        assertThat(draws("_zone")).doesNotContain("primary");
+    }
+
+    @Test
     void thePrimaryPractisesAFewOfTheWideSearchesThatItMightHaveToTake() {
         assertThat(understudies("")).isEmpty();
         wide = true;
@@ -155,8 +173,12 @@ class CopyChooserTest implements LocalCopies {
     }
 
     private List<String> draws() {
+        return draws("");
+    }
+
+    private List<String> draws(String preference) {
         return LongStream.range(0, 3_000)
-                .mapToObj(seed -> choice("", seed).peer().name)
+                .mapToObj(seed -> choice(preference, seed).peer().name)
                 .toList();
     }
 
