@@ -35,12 +35,13 @@ final class SurgeDrill {
     private static final int AT_ONCE = 100;
 
     /** A node that is less busy can take three times its load, and no search waits. */
-    private static final double BUSY_SHARE = 1.0 / 3;
+    private static final double BUSY_SHARE = 0.25;
 
-    /** Between bursts, on a busy node. */
+    /** Between bursts. */
     static final Duration PAUSE = Duration.ofSeconds(1);
 
-    private static final int MOST_PAUSES = 10;
+    /** For so many it must have been that busy. */
+    private static final int PAUSES_WATCHED = 10;
 
     private static final byte[] SEARCH = """
             POST /drill/_search?routing=1 HTTP/1.1\r
@@ -52,8 +53,9 @@ final class SurgeDrill {
 
     private SurgeDrill() {}
 
-    /** Returns how many searches were refused, as all should be. */
+    /** It first waits until the node is busy. Returns how many searches were refused, as all should be. */
     static int run(int connections, Duration pause, BooleanSupplier wanted) throws IOException {
+        if (!becomesBusy(pause.multipliedBy(PAUSES_WATCHED), wanted)) return 0;
         Route refusing = Route.named("search", Role.READ)
                 .on("POST", "/{index}/_search")
                 .params("routing")
@@ -72,7 +74,7 @@ final class SurgeDrill {
             int refused = 0;
             for (int i = 0; i < connections && wanted.getAsBoolean(); i++) {
                 if (isRefusedAt(loopback, server.port())) refused++;
-                if (i % AT_ONCE == AT_ONCE - 1) rest(pause);
+                if (i % AT_ONCE == AT_ONCE - 1) LockSupport.parkNanos(pause.toNanos());
             }
             return refused;
         } finally {
@@ -80,15 +82,16 @@ final class SurgeDrill {
         }
     }
 
-    /** At the quickest pace the drill is a fifth of what a lightly loaded node uses (journal/second-minute.md). */
-    private static void rest(Duration pause) {
+    /** For half a minute, the drill would add a fifth to what a lightly loaded node uses (journal/second-minute.md). */
+    private static boolean becomesBusy(Duration window, BooleanSupplier wanted) {
         var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-        for (int pauses = 0; pauses < MOST_PAUSES; pauses++) {
+        while (wanted.getAsBoolean()) {
             long before = system.getProcessCpuTime();
-            LockSupport.parkNanos(pause.toNanos());
+            LockSupport.parkNanos(window.toNanos());
             double busyNanos = (double) (system.getProcessCpuTime() - before) / system.getAvailableProcessors();
-            if (busyNanos >= BUSY_SHARE * (double) pause.toNanos()) return;
+            if (busyNanos >= BUSY_SHARE * (double) window.toNanos()) return true;
         }
+        return false;
     }
 
     private static boolean isRefusedAt(InetAddress address, int port) throws IOException {
