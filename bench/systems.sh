@@ -9,7 +9,7 @@ systems_usage="A system is any build's bin/sluice, or the folder of an unpacked 
   --node-cores C          as for taskset
   --java-opts NAME=FLAGS  more JVM flags for that system's nodes"
 dir='' rounds=3 port=9200 node_cores='' heap=4g nodes=1 store_latency=standard index_of='' collector_as_for='' traffic=''
-systems=() java_options=() options=() running=() opensearch_pids=() sides=()
+systems=() java_options=() up_options=() options=() running=() opensearch_pids=() sides=()
 
 # The first argument lists the caller's own options. Each sets the variable of its name.
 read_arguments() {
@@ -111,7 +111,7 @@ start_system() {
   fi
   running+=("$program" "$home")
   (on_node_cores "$program" up --dir "$home" --nodes "$nodes" --port "$first_port" --heap "$heap" --processors "$(on_node_cores nproc)" \
-    --store-latency "$store_latency" "--java-opts=$flags" --node-arg=--cleanup-grace=15s >/dev/null)
+    --store-latency "$store_latency" "--java-opts=$flags" --node-arg=--cleanup-grace=15s ${up_options[@]+"${up_options[@]}"} >/dev/null)
 }
 
 stop_systems() {

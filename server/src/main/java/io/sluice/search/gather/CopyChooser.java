@@ -90,8 +90,9 @@ public final class CopyChooser {
         // Cheap searches stay with the replicas: clients bring them there, and passing one on costs as much as
         // answering it.
         String home = preference.kind() == Preference.Kind.ZONE ? zoneOf(cluster.localNode(), layout) : null;
-        boolean primaryFillsIn =
-                search.task().wide() && preference.letsPrimaryStandIn() && (home != null || lacksReplica(layout, assignment, now));
+        boolean primaryFillsIn = search.task().wide()
+                && preference.letsPrimaryStandIn()
+                && (home != null || lacksReplica(layout, assignment, now));
         boolean spareReplicas = primaryFillsIn && layout.isShorthanded(assignment);
         List<Candidate> candidates = new ArrayList<>();
         for (String node : assignment.copies()) {
