@@ -141,7 +141,8 @@ function drawIndices() {
     if (shards.length === 0) return [];
     const facts = [index.status, `${index.shards.length} shards`, ...index.aliases.map((alias) => `alias ${alias}`)];
     if (index.region) facts.push(`${index.region.role}: ${index.region.leader_index} in another region leads`);
-    if (index.region?.lag_millis !== undefined) facts.push(`at most ${(index.region.lag_millis / 1000).toFixed(1)} s behind it`);
+    if (index.region?.lag_millis !== undefined)
+      facts.push(`at most ${(index.region.lag_millis / 1000).toFixed(1)} s behind it`);
     return [
       element("h2", {}, index.name, note(facts.join(" · "))),
       element("div", { className: "shards" }, ...shards.map((shard) => shardButton(index, shard))),
