@@ -39,7 +39,7 @@ PATIENCE_SECONDS = 300
 class Shops:
     def __init__(self, cluster, options, seed):
         self.cluster, self.seed, self.seconds = cluster, seed, options.seconds
-        self.count = options.indices
+        self.count, self.clients = options.indices, options.clients
         self.urls = [cluster.url(node) for node in cluster.nodes()]
         self.random = random.Random(seed)
         self.keys = itertools.count(FIRST_LISTINGS)
@@ -93,7 +93,7 @@ class Shops:
             ]
 
         usage = Usage(self.cluster)
-        with ThreadPoolExecutor(32) as pool:
+        with ThreadPoolExecutor(self.clients) as pool:
             list(pool.map(one, range(self.count)))
         self.cluster.green(PATIENCE_SECONDS)
         return usage.figures()
@@ -238,6 +238,7 @@ def measure(cluster, options, seed):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--indices", type=int, default=2600, help="100 is a quick size")
+    parser.add_argument("--clients", type=int, default=32, help="that create them")
     parser.add_argument(
         "--seconds", type=int, default=20, help="of idling, and of writing"
     )

@@ -39,11 +39,13 @@ public final class BucketCatalog {
 
     private static final long PATIENCE_MILLIS = 30_000;
     private static final int MAX_WAITING_CHANGES = 2_000;
+    private static final int LOSSES_BEFORE_A_CLAIM = 2;
 
     private final Fibers fibers;
     private final Bucket bucket;
     private final List<Consumer<Catalog>> listeners = new CopyOnWriteArrayList<>();
     private final Signal readAsked;
+    private final CatalogTurns turns;
     private volatile Catalog current;
     private volatile Moment provenAt;
     private volatile @Nullable Moment readingSince;
@@ -66,6 +68,7 @@ public final class BucketCatalog {
         this.fibers = fibers;
         this.bucket = bucket;
         this.readAsked = new Signal(fibers);
+        this.turns = new CatalogTurns(fibers);
         this.provenAt = Moment.now(fibers);
         Catalog empty = Catalog.empty(fibers.random());
         Requests requests = bucket.requests(Priority.URGENT, () -> true);
@@ -79,6 +82,10 @@ public final class BucketCatalog {
 
     public Freshness freshness() {
         return provenAt::ageMillis;
+    }
+
+    CatalogTurns turns() {
+        return turns;
     }
 
     long unansweredMillis() {
@@ -176,30 +183,36 @@ public final class BucketCatalog {
 
     private void storeWaiting() {
         while (waiting.size() > 0) {
+            long since = fibers.millis();
+            turns.await(since, false);
             ChangeBatch batch = waiting;
             waiting = new ChangeBatch();
             try {
-                batch.onStored(store(batch, patientRequests()));
+                batch.onStored(store(batch, since, patientRequests()));
             } catch (CancellationException _) {
                 batch.fail(unavailable("the change to the catalog may or may not have been saved"));
             } catch (RuntimeException e) {
                 batch.fail(e);
             }
+            turns.end();
         }
         storing = false;
     }
 
-    private CatalogDelta store(ChangeBatch batch, Requests requests) {
+    private CatalogDelta store(ChangeBatch batch, long since, Requests requests) {
         long id = fibers.random().nextLong();
         DefinitionObjects definitions = new DefinitionObjects(fibers, requests);
         Stored<CatalogObject> latest = read(requests);
-        while (true) {
+        CompletableFuture<Void> tested = null;
+        for (int losses = 0; ; losses++) {
+            if (losses > 0 && turns.await(since, losses >= LOSSES_BEFORE_A_CLAIM)) latest = read(requests);
             Catalog old = latest.value().catalog();
             Catalog changed = fibers.call(() -> batch.applyTo(old));
             if (changed.equals(old) && !batch.settlesDoubt() && latest.value().format() >= Formats.written())
                 return CatalogDelta.between(old, old);
+            if (tested == null) tested = fibers.run(bucket::testConditions);
             CatalogObject next = latest.value().next(definitions.upload(changed, old), id);
-            bucket.testConditions();
+            fibers.await(tested);
             try {
                 latest = replace(latest, next, requests.onlyWhile(batch::isInTime));
             } catch (CancellationException _) {

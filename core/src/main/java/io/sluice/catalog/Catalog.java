@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** Every index of the cluster. Immutable. */
 public final class Catalog {
     private final State state;
-    private final Map<String, IndexMetadata> byUuid = new HashMap<>();
-    private final Map<String, List<IndexMetadata>> byAlias = new HashMap<>();
+    private final Map<String, IndexMetadata> byUuid;
+    private final Map<String, List<IndexMetadata>> byAlias;
 
     private record State(
             String clusterUuid,
@@ -51,7 +51,7 @@ public final class Catalog {
                 clusterUuid,
                 version,
                 fence,
-                byName(indices),
+                byName(Collections.emptySortedMap(), indices),
                 List.copyOf(deleted),
                 RetentionHolds.NONE,
                 StoredScripts.NONE,
@@ -61,8 +61,17 @@ public final class Catalog {
                 CatalogExtensions.NONE));
     }
 
+    /** With the indices of the other, which may be thousands. */
+    private Catalog(Catalog sameIndices, State state) {
+        this.state = state;
+        this.byUuid = sameIndices.byUuid;
+        this.byAlias = sameIndices.byAlias;
+    }
+
     private Catalog(State state) {
         this.state = state;
+        this.byUuid = HashMap.newHashMap(state.indices.size());
+        this.byAlias = new HashMap<>();
         for (IndexMetadata index : state.indices.values()) {
             byUuid.put(index.uuid(), index);
             index.aliases()
@@ -207,8 +216,7 @@ public final class Catalog {
         if (changed.isEmpty()) return this;
         // Snapshots keep the last retention that their index named, even if that was set a moment ago.
         return (changed.stream().anyMatch(this::changesSchedule) ? ScheduledSnapshot.withPresentRetentions(this) : this)
-                .withIndices(Stream.concat(indices().values().stream(), changed.stream())
-                        .toList());
+                .withIndices(byName(indices(), changed));
     }
 
     private boolean changesSchedule(IndexMetadata next) {
@@ -221,7 +229,7 @@ public final class Catalog {
     }
 
     public Catalog with(RetentionHolds next) {
-        return new Catalog(new State(
+        return new Catalog(this, new State(
                 clusterUuid(),
                 version(),
                 fence(),
@@ -237,7 +245,7 @@ public final class Catalog {
 
     public Catalog with(StoredScripts next) {
         if (next.equals(scripts())) return this;
-        return new Catalog(new State(
+        return new Catalog(this, new State(
                 clusterUuid(),
                 version(),
                 fence(),
@@ -253,7 +261,7 @@ public final class Catalog {
 
     public Catalog with(StoredTemplates next) {
         if (next.equals(templates())) return this;
-        return new Catalog(new State(
+        return new Catalog(this, new State(
                 clusterUuid(),
                 version(),
                 fence(),
@@ -269,7 +277,7 @@ public final class Catalog {
 
     public Catalog with(CatalogExtensions next) {
         if (next.equals(extensions())) return this;
-        return new Catalog(new State(
+        return new Catalog(this, new State(
                 clusterUuid(),
                 version(),
                 fence(),
@@ -315,7 +323,7 @@ public final class Catalog {
     private Catalog withJobs(Stream<JobEntry> next) {
         SortedMap<Long, JobEntry> byId = new TreeMap<>();
         next.forEach(job -> byId.put(job.id(), job));
-        return new Catalog(new State(
+        return new Catalog(this, new State(
                 clusterUuid(),
                 version(),
                 fence(),
@@ -330,7 +338,7 @@ public final class Catalog {
     }
 
     Catalog withRebuilds(Stream<Rebuild> next) {
-        return new Catalog(new State(
+        return new Catalog(this, new State(
                 clusterUuid(),
                 version(),
                 fence(),
@@ -388,11 +396,15 @@ public final class Catalog {
 
     /** Of two with one name, the later counts. */
     Catalog withIndices(Collection<IndexMetadata> next) {
+        return withIndices(byName(Collections.emptySortedMap(), next));
+    }
+
+    private Catalog withIndices(SortedMap<String, IndexMetadata> next) {
         return new Catalog(new State(
                 clusterUuid(),
                 version(),
                 fence(),
-                byName(next),
+                next,
                 deleted(),
                 holds(),
                 scripts(),
@@ -409,7 +421,7 @@ public final class Catalog {
     }
 
     Catalog withFenceRaised() {
-        return new Catalog(new State(
+        return new Catalog(this, new State(
                 clusterUuid(),
                 version(),
                 fence() + 1,
@@ -424,7 +436,7 @@ public final class Catalog {
     }
 
     Catalog withVersion(long next) {
-        return new Catalog(new State(
+        return new Catalog(this, new State(
                 clusterUuid(),
                 next,
                 fence(),
@@ -439,7 +451,7 @@ public final class Catalog {
     }
 
     private Catalog withDeleted(Stream<ShardId> next) {
-        return new Catalog(new State(
+        return new Catalog(this, new State(
                 clusterUuid(),
                 version(),
                 fence(),
@@ -453,8 +465,8 @@ public final class Catalog {
                 extensions()));
     }
 
-    private static SortedMap<String, IndexMetadata> byName(Collection<IndexMetadata> indices) {
-        SortedMap<String, IndexMetadata> named = new TreeMap<>();
+    private static SortedMap<String, IndexMetadata> byName(SortedMap<String, IndexMetadata> others, Collection<IndexMetadata> indices) {
+        SortedMap<String, IndexMetadata> named = new TreeMap<>(others);
         indices.forEach(index -> named.put(index.name(), index));
         return Collections.unmodifiableSortedMap(named);
     }

@@ -37,6 +37,9 @@ public final class SharedCatalog implements CatalogService {
     /** Tells every node of the catalog for a caller that cannot, and answers with the version told and the outcome. */
     private static final Transport.Action RELAY = new Transport.Action("catalog.relay", Transport.Lane.CONTROL);
 
+    /** A {@link CatalogTurns.Claim}. Release 0.5.0 refuses the call, and races as before. */
+    private static final Transport.Action TURN = new Transport.Action("catalog.turn", Transport.Lane.CONTROL);
+
     /** One may be the caller, and one the node that it cannot reach. */
     private static final int RELAYS = 3;
 
@@ -130,6 +133,11 @@ public final class SharedCatalog implements CatalogService {
         transport.register(
                 READ, (_, _) -> fibers.supply(() -> OneField.of(stored.refresh().version())));
         transport.register(RELAY, (_, _) -> fibers.supply(this::relay));
+        transport.register(TURN, (from, request) -> fibers.supply(() -> {
+            stored.turns().onClaim(from, Records.fromBytes(request, CatalogTurns.Claim.class));
+            return new byte[0];
+        }));
+        stored.turns().tellOthersBy(claim -> Broadcast.call(transport, audience.get().live(), TURN, Records.toBytes(claim)));
     }
 
     @Override

@@ -1,5 +1,8 @@
 package io.sluice.cluster;
 
+import java.util.function.Function;
+import java.util.TreeSet;
+import java.util.ArrayList;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.load.NodeLoad;
@@ -43,7 +46,7 @@ public record NodeStatus(
                 problems);
     }
 
-    /** The same, as far as it is about those indices. */
+    /** The same, as far as it is about those indices. Its lists must be in the order of shards, as a node makes them. */
     public NodeStatus narrowedTo(Set<String> uuids) {
         return new NodeStatus(
                 storeFailingMillis,
@@ -51,17 +54,23 @@ public record NodeStatus(
                 totalDiskBytes,
                 requestsPerSecond,
                 requestShare,
-                storedShards.stream()
-                        .filter(shard -> uuids.contains(shard.indexUuid()))
-                        .toList(),
-                copies.stream()
-                        .filter(copy -> uuids.contains(copy.shard().indexUuid()))
-                        .toList(),
-                primaries.stream()
-                        .filter(primary -> uuids.contains(primary.shard().indexUuid()))
-                        .toList(),
+                ofIndices(uuids, storedShards, shard -> shard),
+                ofIndices(uuids, copies, CopyStatus::shard),
+                ofIndices(uuids, primaries, PrimaryStatus::shard),
                 load,
                 problems);
+    }
+
+    /** Each index that is being created asks many times a second, of a node that may have thousands. */
+    private static <T> List<T> ofIndices(Set<String> uuids, List<T> all, Function<T, ShardId> shardOf) {
+        List<T> some = new ArrayList<>();
+        for (String uuid : new TreeSet<>(uuids)) {
+            int first = ShardId.firstFrom(new ShardId(uuid, 0), all, shardOf);
+            all.subList(first, all.size()).stream()
+                    .takeWhile(item -> shardOf.apply(item).indexUuid().equals(uuid))
+                    .forEach(some::add);
+        }
+        return some;
     }
 
     /** If so, its primaries can neither publish nor hand over. */

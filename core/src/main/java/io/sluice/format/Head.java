@@ -101,7 +101,12 @@ public record Head(
     /** Whether nobody can have claimed the shard while this was the stored head. */
     public boolean holds(ShardId shard) {
         Entry entry = entry(shard);
-        return entry != null && !entry.released() && (!sealed || withholds(shard));
+        return entry != null && holds(entry);
+    }
+
+    /** The same for one of its entries. */
+    public boolean holds(Entry entry) {
+        return !entry.released() && (!sealed || withholds(entry.shard()));
     }
 
     public boolean withholds(ShardId shard) {
@@ -109,16 +114,8 @@ public record Head(
     }
 
     private int placeOf(ShardId shard) {
-        int low = 0;
-        int high = entries.size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            int order = entries.get(middle).shard().compareTo(shard);
-            if (order == 0) return middle;
-            if (order < 0) low = middle + 1;
-            else high = middle;
-        }
-        return -1;
+        int place = ShardId.firstFrom(shard, entries, Entry::shard);
+ return place < entries.size() && entries.get(place).shard().equals(shard) ? place : -1;
     }
 
     /** The shard's entry if it is of that term. A shard can return to an earlier writer, whose old entry is void. */
@@ -163,6 +160,11 @@ public record Head(
                 testimony,
                 withheld,
                 unknown);
+    }
+
+    /** For a hint about an unsealed head: it says the same of those entries, and nothing of other shards. It is never stored. */
+    public Head only(List<Entry> some) {
+        return new Head(writer, counter, sealed, logStart, logEnd, some, forfeits, List.of(), null, List.of(), unknown);
     }
 
     public Head keeping(List<Unarchived> next) {

@@ -18,13 +18,13 @@ public record Stored<T>(T value, String etag) {
 
     /** A head exists before anything names its writer, and is never deleted. */
     public static Stored<Head> head(Requests requests, String writer) {
-        return datedHead(requests, writer).value();
+        return datedHead(requests, writer, Head::decode).value();
     }
 
-    public static Requests.Dated<Stored<Head>> datedHead(Requests requests, String writer) {
+    public static Requests.Dated<Stored<Head>> datedHead(Requests requests, String writer, Function<byte[], Head> decoder) {
         Requests.Dated<BlobStore.Blob> read = requests.getDated(Keys.head(writer));
         if (read == null) throw new CorruptDataException(Keys.head(writer) + " is missing from the bucket");
-        return new Requests.Dated<>(of(Keys.head(writer), read.value(), Head::decode), read.sentAt());
+        return new Requests.Dated<>(of(Keys.head(writer), read.value(), decoder), read.sentAt());
     }
 
     /** Names the key if the object is damaged. */

@@ -1,5 +1,7 @@
 package io.sluice.id;
 
+import java.util.function.Function;
+import java.util.List;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -37,6 +39,18 @@ public record ShardId(String indexUuid, int number) implements Comparable<ShardI
             if (c != '_' && c != '-' && (c > 'z' || !Character.isLetterOrDigit(c))) return false;
         }
         return !text.isEmpty() && text.length() <= 64;
+    }
+
+    /** The first place, in a list that is sorted by shard, whose shard is not before that one. It may be the list's end. */
+    public static <T> int firstFrom(ShardId shard, List<T> sorted, Function<T, ShardId> shardOf) {
+        int low = 0;
+        int high = sorted.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (shardOf.apply(sorted.get(middle)).compareTo(shard) < 0) low = middle + 1;
+            else high = middle;
+        }
+        return low;
     }
 
     public void writeTo(Encoder out) {

@@ -1,5 +1,6 @@
 package io.sluice.membership;
 
+import io.sluice.load.Passes;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutDelta;
 import io.sluice.cluster.LayoutHistory;
@@ -37,6 +38,7 @@ final class PlannerDriver {
     private final Map<String, Long> present = new HashMap<>();
 
     private long fedVersion = -1;
+    private long feedsAt;
 
     private PlannerDriver(MemberContext node, Candidacy.Victory victory, RollUpdater roll, Layout inherited) {
         this.node = node;
@@ -137,7 +139,8 @@ final class PlannerDriver {
 
     /** {@code onGivenUp} is told of each node that leaves the layout, before any probe carries that. */
     void publish(Consumer<String> onGivenUp) {
-        if (node.memberHost().catalogVersion() != fedVersion) {
+        if (node.memberHost().catalogVersion() != fedVersion && node.now() >= feedsAt) {
+            feedsAt = node.now() + Passes.USUAL.urgentGapMillis(planner.layout().shards().size());
             fedVersion = node.memberHost().catalogVersion();
             planner.onCatalog(node.memberHost().shards());
             planner.onLenders(node.memberHost().lenders());

@@ -1,5 +1,6 @@
 package io.sluice.replication;
 
+import io.sluice.cluster.ChangedShards;
 import io.sluice.blob.Priority;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
@@ -44,10 +45,13 @@ public final class Replication {
     /** The shards for which this process has seen a primary named. */
     private final Set<ShardId> everLed = new HashSet<>();
 
+    /** Their roles have gone by a later layout than the last that was followed. */
+    private final Set<ShardId> endedRoles = new HashSet<>();
+
+    private Layout followed = Layout.NONE;
     private @Nullable CompletableFuture<Writer> writer;
     private WriterFigures earlierWriters = WriterFigures.NONE;
-    private long followsAt;
-    private boolean followsSoon;
+    
 
     public Replication(NodeContext node) {
         this.node = node;
@@ -75,11 +79,9 @@ public final class Replication {
                         Messages.ACKNOWLEDGED,
                         (_, request) -> node.fibers().supply(() -> {
                             Writer running = runningWriter();
-                            String asked = Records.fromBytes(request, Acknowledged.Question.class)
-                                    .writer();
+                            Acknowledged.Question asked = Records.fromBytes(request, Acknowledged.Question.class);
                             return Records.toBytes(
-                                    running != null && running.id().equals(asked)
-                                            ? running.acknowledged()
+                                    running != null && running.id().equals(asked.writer()) ? running.acknowledged(asked.shards())
                                             : Acknowledged.NOTHING);
                         }));
         node.transport()
@@ -94,7 +96,7 @@ public final class Replication {
                     return running == null ? null : running.primaryTerm(shard);
                 })
                 .register();
-        node.cluster().onChange(_ -> node.fibers().start(this::onLayout));
+        node.cluster().onChange(_ -> node.fibers().start(this::followLayout));
         followLayout();
     }
 
@@ -157,7 +159,7 @@ public final class Replication {
     /** A request waits for the shard's takeover, which then goes before the others. */
     public void hastenTakeover(ShardId shard) {
         // The request may have come before this node has followed the layout.
-        if (followsSoon && !roles.containsKey(shard)) node.fibers().sleep(Math.max(0, followsAt - node.now()) + 1);
+        if (!roles.containsKey(shard)) followLayout();
         turns.hasten(shard);
     }
 
@@ -168,29 +170,30 @@ public final class Replication {
         });
     }
 
-    private void onLayout() {
-        if (followsSoon) return;
-        followsSoon = true;
-        if (followsAt > node.now()) node.fibers().sleep(followsAt - node.now());
-        followsSoon = false;
-        followsAt = node.now() + node.passes().urgentGapMillis(follower.size()) / 2;
-        followLayout();
-    }
+    
 
     private void followLayout() {
         Layout layout = node.cluster().layout();
 
-        SortedSet<ShardId> copies = new TreeSet<>(roles.keySet());
-        layout.shards().forEach((shard, assignment) -> {
-            boolean primary = node.name().equals(assignment.primary());
-            if (primary || assignment.replicas().contains(node.name())) copies.add(shard);
-            if (primary && !roles.containsKey(shard)) startRole(shard);
-            if (assignment.primary() != null) everLed.add(shard);
-        });
-        if (!layout.shards().isEmpty()) everLed.retainAll(layout.shards().keySet());
-        follower.keep(copies);
-        roles.values().forEach(PrimaryRole::onLayout);
+        SortedSet<ShardId> changed = new TreeSet<>(ChangedShards.between(followed, layout));
+        changed.addAll(endedRoles);
+        endedRoles.clear();
+        followed = layout;
+        changed.forEach(this::follow);
         wakeWriter();
+    }
+
+    private void follow(ShardId shard) {
+        Layout.Assignment assignment = followed.shards().get(shard);
+        PrimaryRole role = roles.get(shard);
+        if (role != null) role.onLayout();
+        else if (assignment != null && node.name().equals(assignment.primary())) startRole(shard);
+
+        if (roles.containsKey(shard) || (assignment != null && assignment.replicas().contains(node.name()))) follower.add(shard);
+        else follower.drop(shard);
+
+        if (assignment != null && assignment.primary() != null) everLed.add(shard);
+        else if (assignment == null && !followed.shards().isEmpty()) everLed.remove(shard);
     }
 
     private void wakeWriter() {
@@ -212,6 +215,7 @@ public final class Replication {
     /** A thousand roles may end together, so none goes through the whole layout. */
     private void onRoleEnded(ShardId shard) {
         roles.remove(shard);
+        endedRoles.add(shard);
         turns.end(shard);
         Layout.Assignment assignment = node.assignment(shard);
         if (assignment == null || !assignment.copies().contains(node.name())) follower.drop(shard);

@@ -44,6 +44,7 @@ public final class IndexResources implements AutoCloseable {
     private final SegmentMemory segmentMemory;
     private final ResidentMemory resident;
     private final Set<FileAudit> audits = ConcurrentHashMap.newKeySet();
+    private long watches;
 
     public IndexResources() {
         this(Limits.standard());
@@ -95,7 +96,7 @@ public final class IndexResources implements AutoCloseable {
         this.mergeLanes = mergeLanes;
         this.limits = limits;
         long pause = limits.auditInterval().toMillis();
-        watcher.scheduleWithFixedDelay(() -> audits.forEach(FileAudit::watch), pause, pause, TimeUnit.MILLISECONDS);
+        watcher.scheduleWithFixedDelay(this::watchSome, pause, pause, TimeUnit.MILLISECONDS);
         watcher.scheduleWithFixedDelay(headroom::measure, pause, pause, TimeUnit.MILLISECONDS);
         watcher.scheduleWithFixedDelay(room::retryAll, pause, pause, TimeUnit.MILLISECONDS);
         watcher.scheduleWithFixedDelay(resident::makeRoom, pause, pause, TimeUnit.MILLISECONDS);
@@ -104,6 +105,16 @@ public final class IndexResources implements AutoCloseable {
                 () -> audits.forEach(audit -> audit.scrub(grace)), pause, pause, TimeUnit.MILLISECONDS);
         Duration trusted = limits.auditInterval().multipliedBy(AUDITS_A_CHECK_LASTS);
         patrol.scheduleWithFixedDelay(() -> patrolAll(trusted), pause, pause, TimeUnit.MILLISECONDS);
+    }
+
+    /** It asks the file system about each file, so thousands of shards take turns. A read finds their damage meanwhile. */
+    private void watchSome() {
+        long pause = limits.auditInterval().toMillis();
+        long turns = Passes.USUAL.idleGapMillis(audits.size(), pause) / pause;
+        long turn = watches++ % turns;
+        for (FileAudit audit : audits) {
+            if (Math.floorMod(audit.hashCode(), turns) == turn) audit.watch();
+        }
     }
 
     /** A patrol is paced by its bytes, but opening a small file costs more than reading it. */

@@ -1,5 +1,6 @@
 package io.sluice.metrics;
 
+import io.sluice.catalog.Catalog;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
@@ -31,6 +32,7 @@ public final class NodeMetrics {
     private final Map<String, List<Meter>> metersByIndex = new HashMap<>();
     private volatile WriterFigures writer = WriterFigures.NONE;
     private volatile double logStretch = 1;
+    private long followedVersion = -1;
     private List<CopyStatus> grouped = List.of();
     private Map<String, List<CopyStatus>> groups = Map.of();
 
@@ -99,7 +101,10 @@ public final class NodeMetrics {
     public void update(WriterFigures figures, double stretch) {
         writer = figures;
         logStretch = stretch;
-        Set<String> indices = catalog.current().indices().keySet();
+        Catalog now = catalog.current();
+        if (now.version() == followedVersion) return;
+        followedVersion = now.version();
+        Set<String> indices = now.indices().keySet();
         metersByIndex.forEach((index, ofIndex) -> {
             if (!indices.contains(index)) ofIndex.forEach(meters::remove);
         });

@@ -16,6 +16,9 @@ import java.util.List;
 final class StatusCache {
     private static final long UPDATE_EVERY_MILLIS = 200;
 
+    /** With thousands of shards. It is how late the controller may hear that this node cannot reach the store. */
+    private static final long LONGEST_GAP_MILLIS = 800;
+
     /** A takeover changes many shards at once, and one report can carry them all. */
     private static final long MIN_GAP_MILLIS = 5;
 
@@ -69,7 +72,7 @@ final class StatusCache {
     void keepCurrent(Replication replication, LoadWatch load, Runnable tellController) {
         long listsDueAt = 0;
         while (true) {
-            changed.await(UPDATE_EVERY_MILLIS);
+            changed.await(Math.clamp(Passes.USUAL.routineGapMillis(current.copies().size(), 0) / 3, UPDATE_EVERY_MILLIS, LONGEST_GAP_MILLIS));
             boolean tell = urgent;
             urgent = false;
             DiskState now = disk;

@@ -51,7 +51,7 @@ public final class SlowStart {
     /** Returns the copies that are not warm. */
     public synchronized Set<ShardId> observe(List<OwnCopy> now, long nowMillis) {
         copies = now;
-        Set<ShardId> held = shards(_ -> true);
+        Set<ShardId> held = now.stream().map(OwnCopy::shard).collect(Collectors.toSet());
         warmed.retainAll(held);
         caughtUpAtMillis.keySet().retainAll(held);
         long longestMillis = 0;

@@ -1,5 +1,6 @@
 package io.sluice.replication.follow;
 
+import java.util.function.Consumer;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
 import io.sluice.cluster.NodeStatus;
@@ -53,7 +54,7 @@ public final class Copy {
     private final Proofs proofs;
     private final UnseenWrites unseen;
     private final LeaderProofs leaders;
-    private final Runnable onNewTerm;
+    private final Consumer<Copy> onNewTerm;
     private final Lag lag = new Lag();
     private final Changes changes;
     private volatile @Nullable CheckpointLoader loader;
@@ -62,13 +63,15 @@ public final class Copy {
     private @Nullable Manifest publishedHere;
     private @Nullable Manifest applied;
     private Head.@Nullable Entry followedEntry;
+    private @Nullable Head lookedUpIn;
+    private Head.@Nullable Entry lookedUp;
     private boolean promoting;
     private int failures;
     private @Nullable String failure;
     private @Nullable CorruptDataException damage;
 
     /** @param closed the shard's last copy on this node, if this one takes its place */
-    Copy(NodeContext node, ShardId shard, SliceFetcher sliceFetcher, Runnable onNewTerm, @Nullable Copy closed) {
+    Copy(NodeContext node, ShardId shard, SliceFetcher sliceFetcher, Consumer<Copy> onNewTerm, @Nullable Copy closed) {
         this.node = node;
         this.shard = shard;
         this.sliceFetcher = sliceFetcher;
@@ -201,6 +204,14 @@ public final class Copy {
         return source;
     }
 
+    /** Each head is asked several times, and one that has not changed is the same object. */
+    @SuppressWarnings("ReferenceEquality")
+    Head.@Nullable Entry entryIn(Head head) {
+        if (head != lookedUpIn) lookedUp = head.entry(shard);
+        lookedUpIn = head;
+        return lookedUp;
+    }
+
     /** Most entries of a head are those of the head before it, and need wake nobody. */
     void onEntry(Head head, Head.Entry entry) {
         boolean known = entry.equals(source.entry());
@@ -211,7 +222,7 @@ public final class Copy {
 
     /** As {@link UnseenWrites#onCheckpoint}. */
     void onUnpublished(CheckpointId checkpoint, Owner.@Nullable LogRange log) {
-        if (unseen.onCheckpoint(checkpoint, log, proofs.proven())) onNewTerm.run();
+        if (unseen.onCheckpoint(checkpoint, log, proofs.proven())) onNewTerm.accept(this);
         ImportHost importers = node.importHost();
         if (importers != null)
             importers.onLogStart(shard, checkpoint.term(), log == null ? Long.MAX_VALUE : log.from());

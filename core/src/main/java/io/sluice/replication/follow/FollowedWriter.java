@@ -77,7 +77,7 @@ final class FollowedWriter {
     }
 
     void onHint(String from, long now, long heartbeatMillis) {
-        if (from.equals(writer)) hintOverdueAt = now + heartbeatMillis * 5 / 2;
+        if (from.equals(writer)) hintOverdueAt = Math.max(hintOverdueAt, now + heartbeatMillis * 5 / 2);
     }
 
     void onRead(long sentAt) {

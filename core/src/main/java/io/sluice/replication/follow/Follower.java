@@ -1,5 +1,8 @@
 package io.sluice.replication.follow;
 
+import java.util.Collection;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Head;
@@ -62,10 +65,15 @@ public final class Follower {
     private final HeadReader headReader;
     private final LogWatch logWatch;
     private final Signal wake;
-    private final ConcurrentMap<ShardId, Copy> copies = new ConcurrentSkipListMap<>();
+    private final DecodedHeads heads;
+    private final Map<ShardId, Copy> copies = new ConcurrentHashMap<>();
+
+    /** The same copies. */
+    private final SortedMap<ShardId, Copy> inOrder = new TreeMap<>();
+
     private final Set<String> reading = new HashSet<>();
     private String lastSealed = UNKNOWN;
-    private Set<ShardId> wanted = new HashSet<>();
+    private final Set<ShardId> wanted = new HashSet<>();
     private volatile boolean stopped;
 
     /** The two are told of each writer whose head is found so. */
@@ -75,8 +83,9 @@ public final class Follower {
         this.onDamaged = onDamaged;
         this.sliceFetcher = new SliceFetcher(node);
         this.wake = new Signal(node.fibers());
-        this.headReader = new HeadReader(node, this::learn, wake::raise);
-        this.logWatch = new LogWatch(node, copies);
+        this.heads = new DecodedHeads(node.fibers());
+        this.headReader = new HeadReader(node, heads, this::learn, wake::raise);
+        this.logWatch = new LogWatch(node, inOrder.values(), copies::get);
     }
 
     /** A running one for copies of another region's shards, as in {@link NodeContext#inBucket}. It takes no calls from other nodes. */
@@ -87,7 +96,7 @@ public final class Follower {
     }
 
     public void start() {
-        handle(Messages.HINT, request -> onHint(Head.decode(request)));
+        handle(Messages.HINT, request -> onHint(heads.decode(request)));
         handle(Messages.PACKS_STORED, request -> {
             Head upcoming = Head.decode(request);
             fetchSlices(upcoming, copiesIn(upcoming));
@@ -124,7 +133,7 @@ public final class Follower {
         stopped = true;
         long deadline = node.now() + FAREWELL_MILLIS;
         node.fibers()
-                .await(CompletableFuture.allOf(copies.values().stream()
+                .await(CompletableFuture.allOf(inOrder.values().stream()
                         .flatMap(copy -> Stream.ofNullable(copy.source().writer()))
                         .map(Keys::nodeOf)
                         .distinct()
@@ -141,11 +150,13 @@ public final class Follower {
         }
     }
 
+    
+
     /** Opens and closes copies to match. */
-    public void keep(SortedSet<ShardId> shards) {
-        wanted = new HashSet<>(shards);
-        copies.values().stream().filter(copy -> !shards.contains(copy.shard())).forEach(Copy::close);
-        shards.stream().filter(shard -> !copies.containsKey(shard)).forEach(shard -> open(shard, null));
+    public void keep(Collection<ShardId> shards) {
+        Set<ShardId> kept = Set.copyOf(shards);
+        List.copyOf(inOrder.keySet()).stream().filter(shard -> !kept.contains(shard)).forEach(this::drop);
+        shards.forEach(this::add);
     }
 
     public void add(ShardId shard) {
@@ -181,9 +192,7 @@ public final class Follower {
     }
 
     public List<NodeStatus.CopyStatus> status() {
-        return copies.values().stream()
-                .filter(Copy::isOpen)
-                .map(Follower::statusOf)
+        return inOrder.values().stream().filter(Copy::isOpen).map(Follower::statusOf)
                 .toList();
     }
 
@@ -210,10 +219,12 @@ public final class Follower {
     private void open(ShardId shard, @Nullable Copy closed) {
         Copy copy = new Copy(node, shard, sliceFetcher, logWatch::askSoon, closed);
         copies.put(shard, copy);
+        inOrder.put(shard, copy);
         wake.raise();
         node.fibers().start(() -> {
             copy.run();
             copies.remove(shard);
+            inOrder.remove(shard);
             // An importer needs the log's records again, and not just to know of them.
             if (wanted.contains(shard)) open(shard, node.importHost() == null ? copy : null);
             node.statusChanged().run();
@@ -223,8 +234,10 @@ public final class Follower {
     private byte[] onHint(Head head) {
         List<Copy> concerned = copiesIn(head);
         learn(head, concerned);
+        long now = node.now();
+        long heartbeatMillis = Messages.heartbeatMillis(head, node.passes());
         for (Copy copy : concerned) {
-            copy.source().onHint(head.writer(), node.now(), Messages.heartbeatMillis(head, node.passes()));
+            copy.source().onHint(head.writer(), now, heartbeatMillis);
             Head.Entry entry = copy.source().entry();
             if (entry != null
                     && entry.copies().contains(node.name())
@@ -241,8 +254,8 @@ public final class Follower {
     private void learn(Head head, List<Copy> concerned) {
         fetchSlices(head, concerned);
         for (Copy copy : concerned) {
-            Head.Entry entry = head.entry(copy.shard());
-            if (entry != null) copy.onEntry(head, entry);
+            Head.Entry entry = copy.entryIn(head);
+if (entry != null) copy.onEntry(head, entry);
         }
         if (head.sealed()) lastSealed = head.writer();
         if (head.sealed()) onSealed.accept(head.writer());
@@ -252,39 +265,39 @@ public final class Follower {
         if (node.importHost() == null && Keys.nodeOf(head.writer()).equals(node.name())) return;
         List<SliceFetcher.Want> wants = new ArrayList<>();
         for (Copy copy : concerned) {
-            Head.Entry entry = head.entry(copy.shard());
-            if (entry != null && copy.wantsSlice(entry.checkpoint()))
+            Head.Entry entry = copy.entryIn(head);
+if (entry != null && copy.wantsSlice(entry.checkpoint()))
                 wants.add(new SliceFetcher.Want(copy, entry.checkpoint()));
         }
         sliceFetcher.fetch(wants);
     }
 
     private List<Copy> copiesIn(Head head) {
-        return head.entries().stream()
-                .flatMap(entry -> Stream.ofNullable(copy(entry.shard())))
-                .toList();
+        return head.entries().stream().map(entry -> copy(entry.shard())).filter(Objects::nonNull).toList();
     }
 
     private void scheduleReads() {
         boolean hadTwin = false;
         while (true) {
             headReader.tidy();
+            heads.tidy();
             boolean mayHaveTwin = node.cluster().mayHaveTwin();
             // The twin may have confirmed refreshes since the last proofs, so those do not count.
             if (hadTwin && !mayHaveTwin)
                 copies.values().forEach(copy -> copy.source().readSoon());
             hadTwin = mayHaveTwin;
-            Map<String, List<Copy>> byWriter = copies.values().stream()
+            Map<String, List<Copy>> byWriter = inOrder.values().stream()
                     .filter(Copy::isOpen)
                     .collect(Collectors.groupingBy(
                             copy -> Objects.requireNonNullElse(copy.source().writer(), UNKNOWN),
                             TreeMap::new,
                             Collectors.toList()));
             long wait = mayHaveTwin ? TWIN_POLL_MILLIS : 1_000;
+            boolean sparing = node.bucket().budget().underPressure();
             for (Map.Entry<String, List<Copy>> group : byWriter.entrySet()) {
                 if (reading.contains(group.getKey())) continue;
                 long dueIn = group.getValue().stream()
-                                .mapToLong(copy -> nextReadAt(copy.source()))
+                                .mapToLong(copy -> nextReadAt(copy.source(), sparing))
                                 .min()
                                 .orElseThrow()
                         - node.now();
@@ -297,8 +310,7 @@ public final class Follower {
         }
     }
 
-    private long nextReadAt(FollowedWriter source) {
-        boolean sparing = node.bucket().budget().underPressure();
+    private long nextReadAt(FollowedWriter source, boolean sparing) {
         if (node.importHost() == null) return source.nextReadAt(sparing);
         boolean slowly = sparing || source.writer() == null || lastSealed.equals(source.writer());
         return Math.min(
@@ -307,7 +319,8 @@ public final class Follower {
 
     private void startRead(String writer, List<Copy> group) {
         reading.add(writer);
-        group.forEach(copy -> copy.source().onRead(node.now()));
+        long now = node.now();
+        group.forEach(copy -> copy.source().onRead(now));
         boolean overlaps = node.bucket().health().isVerySlow();
         if (overlaps) {
             node.fibers().start(() -> {

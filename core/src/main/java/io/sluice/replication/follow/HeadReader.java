@@ -44,6 +44,7 @@ final class HeadReader {
     private static final long FOLDER_PATIENCE_MILLIS = 3_000;
 
     private final NodeContext node;
+    private final DecodedHeads heads;
     private final Runnable onOwnerRead;
     private final Set<Copy> readingOwner = new HashSet<>();
     private final BiConsumer<Head, List<Copy>> onHead;
@@ -52,9 +53,10 @@ final class HeadReader {
     private final SequencedSet<Copy> ownerless = new LinkedHashSet<>();
 
     /** {@code onOwnerRead} runs after each read of an owner record, which may have made a read of a head due. */
-    HeadReader(NodeContext node, BiConsumer<Head, List<Copy>> onHead, Runnable onOwnerRead) {
+    HeadReader(NodeContext node, DecodedHeads heads, BiConsumer<Head, List<Copy>> onHead, Runnable onOwnerRead) {
         this.onOwnerRead = onOwnerRead;
         this.node = node;
+        this.heads = heads;
         this.onHead = onHead;
     }
 
@@ -67,7 +69,7 @@ final class HeadReader {
             if (writer.equals(copy.source().writer()))
                 terms.put(copy, copy.source().term());
         }
-        Requests.Dated<Stored<Head>> read = Stored.datedHead(requests, writer);
+        Requests.Dated<Stored<Head>> read = Stored.datedHead(requests, writer, heads::decode);
         Head head = read.value().value();
         Moment sentAt = read.sentAt();
         terms.keySet().forEach(copy -> copy.source().onAnswered(sentAt.millis()));
@@ -144,8 +146,8 @@ final class HeadReader {
 
     /** Nobody else can claim a shard that a head holds, so that head had the latest checkpoint. */
     boolean proveIfHeld(Head head, Copy copy, Moment sentAt) {
-        Head.Entry entry = head.entry(copy.shard());
-        if (entry == null || !head.holds(copy.shard())) return false;
+        Head.Entry entry = copy.entryIn(head);
+        if (entry == null || !head.holds(entry)) return false;
         prove(copy, Owner.Base.of(entry, null), sentAt);
         return true;
     }

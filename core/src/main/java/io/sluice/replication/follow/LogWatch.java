@@ -1,5 +1,9 @@
 package io.sluice.replication.follow;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import java.util.LinkedHashSet;
+import java.util.Collection;
 import io.sluice.format.Keys;
 import io.sluice.format.Owner;
 import io.sluice.id.ShardId;
@@ -27,6 +31,9 @@ import java.util.function.BiConsumer;
 final class LogWatch {
     private static final long ASK_EVERY_MILLIS = 1_000;
 
+    /** About thousands of shards. That adds less to a copy's age than its proofs do, and is well short of a read of the log. */
+    private static final long ASK_SELDOM_MILLIS = 2_000;
+
     /** Many shards begin a term together. */
     private static final long MIN_GAP_MILLIS = 20;
 
@@ -39,7 +46,9 @@ final class LogWatch {
     private static final long LEADERS_LOG_EVERY_MILLIS = 500;
 
     private final NodeContext node;
-    private final Map<ShardId, Copy> copies;
+    private final Collection<Copy> copies;
+    private final Function<ShardId, @Nullable Copy> copyOf;
+    private final Set<Copy> inNewTerms = new LinkedHashSet<>();
     private final Signal wake;
     private final Set<String> scanning = new HashSet<>();
 
@@ -47,35 +56,52 @@ final class LogWatch {
     private final Map<String, Integer> lastFound = new HashMap<>();
 
     /** @param copies a view of all on this node */
-    LogWatch(NodeContext node, Map<ShardId, Copy> copies) {
+    LogWatch(NodeContext node, Collection<Copy> copies, Function<ShardId, @Nullable Copy> copyOf) {
+        this.copyOf = copyOf;
         this.node = node;
         this.copies = copies;
         this.wake = new Signal(node.fibers());
     }
 
     /** A copy has heard of a new term, and cannot serve it before it knows what that has acknowledged. */
-    void askSoon() {
+    void askSoon(Copy copy) {
+        inNewTerms.add(copy);
         wake.raise();
     }
 
     void run() {
+        boolean ofLeader = node.importHost() != null;
+        long allDueAt = 0;
         while (true) {
-            SortedMap<String, List<Copy>> byWriter = new TreeMap<>();
-            for (Copy copy : copies.values()) {
+            if (ofLeader) {
+                SortedMap<String, List<Copy>> byWriter = byWriter(copies);
+                byWriter.forEach((writer, group) -> node.fibers().start(() -> readLeadersLog(writer, group)));
+                lastFound.keySet().retainAll(byWriter.keySet());
+                allDueAt = node.now() + LEADERS_LOG_EVERY_MILLIS;
+            } else {
+                boolean all = node.now() >= allDueAt;
+                if (all) allDueAt = node.now() + askEveryMillis();
+                byWriter(all ? copies : inNewTerms).forEach((writer, group) -> node.fibers().start(() -> watch(writer, group, all)));
+            }
+            inNewTerms.clear();
+            node.fibers().sleep(MIN_GAP_MILLIS);
+            wake.await(Math.max(0, allDueAt - node.now()));
+        }
+    }
+
+    private long askEveryMillis() {
+        return Math.min(ASK_SELDOM_MILLIS, node.passes().routineGapMillis(2 * copies.size(), ASK_EVERY_MILLIS));
+    }
+
+    private static SortedMap<String, List<Copy>> byWriter(Collection<Copy> some) {
+        SortedMap<String, List<Copy>> byWriter = new TreeMap<>();
+        for (Copy copy : some) {
                 Owner.LogRange unread = copy.unseen().unread();
                 if (copy.isOpen() && unread != null)
                     byWriter.computeIfAbsent(unread.writer(), _ -> new ArrayList<>())
                             .add(copy);
             }
-            boolean ofLeader = node.importHost() != null;
-            BiConsumer<String, List<Copy>> watching = ofLeader ? this::readLeadersLog : this::watch;
-            byWriter.forEach((writer, group) -> node.fibers().start(() -> watching.accept(writer, group)));
-            lastFound.keySet().retainAll(byWriter.keySet());
-            int shards = byWriter.values().stream().mapToInt(List::size).sum();
-            long gap = Math.clamp(2 * node.passes().urgentGapMillis(shards), MIN_GAP_MILLIS, ASK_EVERY_MILLIS);
-            node.fibers().sleep(gap);
-            wake.await(Math.max(0, (ofLeader ? LEADERS_LOG_EVERY_MILLIS : ASK_EVERY_MILLIS) - gap));
-        }
+            return byWriter;
     }
 
     private void readLeadersLog(String writer, List<Copy> group) {
@@ -87,9 +113,10 @@ final class LogWatch {
         }
     }
 
-    private void watch(String writer, List<Copy> group) {
+    private void watch(String writer, List<Copy> group, boolean all) {
         Moment askedAt = Moment.now(node.fibers());
-        byte[] question = Records.toBytes(new Acknowledged.Question(writer));
+        List<ShardId> shards = all ? List.of() : group.stream().map(Copy::shard).toList();
+        byte[] question = Records.toBytes(new Acknowledged.Question(writer, shards));
         CompletableFuture<Void> answered = node.transport()
                 .call(Keys.nodeOf(writer), Messages.ACKNOWLEDGED, question, Messages.TIMEOUT)
                 .thenAcceptAsync(
@@ -101,8 +128,10 @@ final class LogWatch {
                 .toList();
         if (blind.isEmpty() || !scanning.add(writer)) return;
         try {
-            new LogScan(node, writer, group).readFor(blind, 0);
-            for (Copy copy : group) {
+            // One reading serves all that follow the writer.
+            List<Copy> followers = byWriter(copies).getOrDefault(writer, List.of());
+            new LogScan(node, writer, followers).readFor(blind, 0);
+            for (Copy copy : followers) {
                 long doubted = copy.unseen().takeDoubted();
                 if (doubted >= 0) node.host().hasten(copy.shard(), doubted);
             }
@@ -113,7 +142,7 @@ final class LogWatch {
 
     void onAnswer(Acknowledged answer, Moment askedAt) {
         for (Acknowledged.Shard shard : answer.shards()) {
-            Copy copy = copies.get(shard.shard());
+            Copy copy = copyOf.apply(shard.shard());
             if (copy == null) continue;
             copy.unseen().onAnswer(shard, answer.slots(), askedAt);
             if (shard.leader() != null) copy.leaders().onAnswer(shard.leader(), askedAt);

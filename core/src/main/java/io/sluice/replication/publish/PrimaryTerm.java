@@ -82,7 +82,7 @@ public final class PrimaryTerm {
     private Supplier<@Nullable LeaderProof> leaderProof = () -> null;
     private volatile boolean hurried;
     private volatile boolean resting;
-    private Layout.@Nullable Assignment reviewed;
+    private Head.@Nullable Entry storedEntry;
     private long capturedAt;
     private volatile long startedAt;
     private boolean releaseAsked;
@@ -401,16 +401,16 @@ public final class PrimaryTerm {
         return unpublished.firstSlot(checkpoints.hasUnpublished());
     }
 
-    /** Whether the layout has changed the shard since its last {@link #review}, or it has had none. */
-    boolean isReassigned() {
-        return reviewed == null || !reviewed.equals(node.assignment(shard));
+    /** Whether it must be {@linkplain #review reviewed} before the next head, whatever the layout says. */
+    boolean awaitsHead() {
+        return checkpoints.hasUnpublished() || forfeited;
     }
 
     /** Follows the layout and the copies' reports. */
     void review() {
         Layout layout = node.cluster().layout();
         Layout.Assignment assignment = layout.shards().get(shard);
-        reviewed = assignment;
+        
         if (assignment != null) {
             trackedCopies.assign(
                     assignment.copies(), name -> name.equals(node.name()) || layout.isAlive(name), node.now());
@@ -421,8 +421,23 @@ public final class PrimaryTerm {
         checkpoints.retention().advance(trackedCopies.oldestInUse(), node.now());
     }
 
-    /** Whether a head is due although there is no new checkpoint. */
-    boolean differsFrom(Head.Entry stored) {
+    /** Whether its entry would differ from the stored one. A release is final, though the term may take a moment more to end. */
+    boolean hasNews() {
+        Head.Entry stored = storedEntry;
+        if (stored == null || stored.released()) return stored == null && checkpoints.hasUnpublished();
+        return forfeited || needsHead(false) || !stored.leaving().equals(trackedCopies.leaving());
+    }
+
+    /** Whether that is worth a head of its own. */
+    boolean needsHead(boolean mayWait) {
+        Head.Entry stored = storedEntry;
+        return stored == null
+                || checkpoints.hasUnpublished()
+                || trackedCopies.needsPublishing()
+                || (!mayWait && differsFrom(stored));
+    }
+
+    private boolean differsFrom(Head.Entry stored) {
         return stored.settled() != isSettled()
                 || (history.unarchived() == null && writer.publisher().head().unarchived(shard, term) != null)
                 || !stored.merges().equals(checkpoints.merges().pending());
@@ -432,10 +447,9 @@ public final class PrimaryTerm {
         return checkpoints.retention().settled() && history.isSettled();
     }
 
-    /** This shard's entry for the head about to be written, or null before its first checkpoint is stored. */
-    Head.@Nullable Entry proposeEntry() {
-        Checkpoints.Staged newest = checkpoints.newest();
-        if (newest == null) return null;
+    /** This shard's entry for the head about to be written. It {@link #hasNews}. */
+    Head.Entry proposeEntry() {
+        Checkpoints.Staged newest = Objects.requireNonNull(checkpoints.newest());
         if (checkpoints.hasUnpublished()) tellPrimaryOfCheckpoint.run();
         boolean released = forfeited || (finalCapture && !newest.equals(checkpoints.published()));
         return new Head.Entry(
@@ -450,8 +464,10 @@ public final class PrimaryTerm {
 
     /** A head with this entry is known to be stored. */
     void onPublished(Head.Entry entry) {
+        storedEntry = entry;
         trackedCopies.onPublished(node.now());
-        if (!entry.checkpoint().id().isAfter(status().published())) return;
+        Checkpoints.Staged before = checkpoints.published();
+        if (before != null && !entry.checkpoint().id().isAfter(before.pointer().id())) return;
         if (checkpoints.stagedBytes() > node.packBytes()) preparation.onLargeCheckpoint(node.now());
         checkpoints.onPublished(writer.id());
         Manifest manifest = Objects.requireNonNull(checkpoints.published()).manifest();

@@ -1,5 +1,9 @@
 package io.sluice.replication.publish;
 
+import java.util.stream.Collectors;
+import java.util.Collection;
+import java.util.Set;
+import io.sluice.cluster.ChangedShards;
 import io.sluice.blob.Hedging;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
@@ -52,7 +56,11 @@ final class Publisher {
     private final Changes changes;
     private final Map<ShardId, Long> forgottenTerms = new HashMap<>();
     private final List<Head.Forfeit> newForfeits = new ArrayList<>();
+    /** Those that the next head has something new to say of. It takes all other entries from the last. */
+    private final SortedMap<ShardId, PrimaryTerm> withNews = new TreeMap<>();
+
     private Stored<Head> head;
+    private byte[] storedBytes;
     private long headAt;
     private long counterAsked;
     private long packsPublished;
@@ -74,11 +82,16 @@ final class Publisher {
         this.wake = new Signal(node.fibers());
         this.changes = new Changes(node.fibers());
         this.head = created;
+        this.storedBytes = created.value().encode();
     }
 
     /** The last head that is known to be stored. */
     Head head() {
         return head.value();
+    }
+
+    byte[] storedBytes() {
+        return storedBytes;
     }
 
     /** Packs from this number on may be named by a head that is still to come. */
@@ -128,7 +141,7 @@ final class Publisher {
                     publishRound();
                     continue;
                 }
-                long gap = node.passes().urgentGapMillis(writer.shardCount()) / 8;
+                long gap = node.passes().urgentGapMillis(writer.shardCount()) / 16;
                 if (gap > 0) node.fibers().sleep(gap);
                 wake.await(node.passes().routineGapMillis(writer.shardCount(), CHORES_EVERY_MILLIS));
             }
@@ -147,10 +160,12 @@ final class Publisher {
     private void review() {
         Layout layout = node.cluster().layout();
         boolean all = node.now() >= reviewsAllAt || !layout.nodes().equals(reviewedLayout.nodes());
-        boolean moved = !LayoutVersion.of(layout).equals(LayoutVersion.of(reviewedLayout));
+        Set<ShardId> moved = all ? Set.of() : Set.copyOf(ChangedShards.between(reviewedLayout, layout));
+        withNews.values().removeIf(primaryTerm -> !primaryTerm.equals(writer.primaryTerm(primaryTerm.shard())));
         for (PrimaryTerm primaryTerm : writer.primaryTerms()) {
-            if (all || primaryTerm.checkpoints().hasUnpublished() || (moved && primaryTerm.isReassigned()))
-                primaryTerm.review();
+            if (!all && !primaryTerm.awaitsHead() && (moved.isEmpty() || !moved.contains(primaryTerm.shard()))) continue;
+            primaryTerm.review();
+            if (primaryTerm.hasNews()) withNews.put(primaryTerm.shard(), primaryTerm);
         }
         reviewedLayout = layout;
         if (all) reviewsAllAt = node.now() + 2 * node.passes().routineGapMillis(writer.shardCount(), 0);
@@ -160,13 +175,7 @@ final class Publisher {
         if (!newForfeits.isEmpty() || head().counter() < counterAsked || receipts.needHead()) return true;
         long sinceHead = node.now() - headAt;
         boolean mayWait = sinceHead < PIGGYBACK_MILLIS;
-        for (PrimaryTerm primaryTerm : writer.primaryTerms()) {
-            if (primaryTerm.checkpoints().hasUnpublished()) return true;
-            Head.Entry stored = head().entry(primaryTerm.shard(), primaryTerm.term());
-            if (stored == null || stored.released()) continue;
-            if (primaryTerm.trackedCopies().needsPublishing() || (!mayWait && primaryTerm.differsFrom(stored)))
-                return true;
-        }
+        if (withNews.values().stream().anyMatch(primaryTerm -> primaryTerm.needsHead(mayWait))) return true;
         long slotsFreed = logStart() - head().logStart();
         if (slotsFreed > 0 && writer.log().isLong()) return true;
         return !mayWait
@@ -176,45 +185,49 @@ final class Publisher {
 
     private void publishRound() {
         Map<PrimaryTerm, Head.Entry> proposed = new LinkedHashMap<>();
-        SortedMap<ShardId, Head.Entry> entries = new TreeMap<>();
-        for (Head.Entry old : head().entries()) {
-            if (old.term() > forgottenTerms.getOrDefault(old.shard(), 0L)) entries.put(old.shard(), old);
-        }
-        List<Head.Forfeit> forfeits = takeForfeits();
-        List<Head.Unarchived> unarchived = unarchived();
-        forgottenTerms.clear();
         List<Manifest> manifests = new ArrayList<>();
-        for (PrimaryTerm primaryTerm : writer.primaryTerms()) {
-            Head.Entry stored = head().entry(primaryTerm.shard(), primaryTerm.term());
-            // A release is final, even though its primary term may take a moment more to end.
-            Head.Entry entry = stored != null && stored.released() ? null : primaryTerm.proposeEntry();
-            if (entry == null) continue;
-            proposed.put(primaryTerm, entry);
-            entries.put(primaryTerm.shard(), entry);
+        for (PrimaryTerm primaryTerm : withNews.values()) {
+            proposed.put(primaryTerm, primaryTerm.proposeEntry());
             manifests.add(
                     Objects.requireNonNull(primaryTerm.checkpoints().newest()).manifest());
         }
-        Head next = head().next(logStart(), List.copyOf(entries.values()), forfeits)
+        withNews.clear();
+        List<Head.Entry> entries = entriesWith(proposed.values());
+        List<Head.Forfeit> forfeits = takeForfeits();
+        List<Head.Unarchived> unarchived = unarchived();
+        forgottenTerms.clear();
+        Head next = head().next(logStart(), entries, forfeits)
                 .keeping(unarchived)
                 .testifying(receipts.propose());
         long packsNamed = writer.packer().firstUnstagedPack();
+        Head changed = next.only(List.copyOf(proposed.values()));
         if (proposed.keySet().stream()
-                .anyMatch(primaryTerm -> primaryTerm.checkpoints().hasUnpublished())) hints.announcePacks(next);
+                .anyMatch(primaryTerm -> primaryTerm.checkpoints().hasUnpublished())) hints.announcePacks(changed, proposed.keySet());
+        byte[] bytes = node.passes().areMany(entries.size()) ? node.fibers().call(next::encode) : next.encode();
         Moment sentAt = Moment.now(node.fibers());
-        if (!(headRequests.write(Keys.head(writer.id()), next.encode(), head.unchanged())
+        if (!(headRequests.write(Keys.head(writer.id()), bytes, head.unchanged())
                 instanceof Requests.Outcome.Won won)) {
             writer.onSealed("head");
             return;
         }
         head = new Stored<>(next, won.etag());
+        storedBytes = bytes;
         headAt = node.now();
         Trace.HEAD_PUT.tookMillis(sentAt.ageMillis());
         receipts.onHeadStored();
         writer.log().onStartPublished(next.logStart());
         packsPublished = packsNamed;
         proposed.forEach(PrimaryTerm::onPublished);
-        hints.announceHead(next, manifests, sentAt);
+        hints.announceHead(next, changed, proposed.keySet(), manifests, sentAt);
         changes.announce();
+    }
+
+    private List<Head.Entry> entriesWith(Collection<Head.Entry> fresh) {
+        Set<ShardId> replaced = fresh.stream().map(Head.Entry::shard).collect(Collectors.toSet());
+        List<Head.Entry> entries = new ArrayList<>(head().entries());
+        entries.removeIf(old -> replaced.contains(old.shard()) || old.term() <= forgottenTerms.getOrDefault(old.shard(), 0L));
+        entries.addAll(fresh);
+        return entries;
     }
 
     /** What a term has left stays until a successor has settled. */

@@ -1,5 +1,6 @@
 package io.sluice.replication.publish;
 
+import java.util.stream.Stream;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
@@ -45,7 +46,7 @@ public final class Writer {
     private static final long STUCK_MILLIS = 2_000;
     private static final int MOST_CHAPTERS = 18;
 
-    /** Hears of each stored head before the other nodes do. */
+    /** Hears of each stored head before the other nodes do. It may be given only the entries that are new. */
     @FunctionalInterface
     public interface Listener {
         void onPublished(Head head, List<Manifest> manifests, Moment sentAt, Acknowledged acknowledged);
@@ -228,22 +229,22 @@ public final class Writer {
         String full = log.lastingRefusal();
         return full != null
                 ? full
-                : primaryTerms.values().stream()
-                        .map(PrimaryTerm::publishingRefusal)
+                : primaryTerms().stream().map(PrimaryTerm::publishingRefusal)
                         .filter(Objects::nonNull)
                         .findFirst()
                         .orElse(null);
     }
 
-    public Acknowledged acknowledged() {
+    /** Of those shards, or of all if there are none. */
+    public Acknowledged acknowledged(List<ShardId> shards) {
         // A copy skips the slots below this, so it must stop at a write that may be acknowledged later.
-        long slots = primaryTerms.values().stream()
+        long slots = primaryTerms().stream()
                 .mapToLong(primaryTerm -> primaryTerm.held().firstSlot())
                 .reduce(log.confirmedSlots(), Math::min);
-        return new Acknowledged(
-                slots,
-                primaryTerms.values().stream()
-                        .map(PrimaryTerm::acknowledged)
+        Stream<PrimaryTerm> asked = shards.isEmpty()
+                ? primaryTerms().stream()
+                : shards.stream().map(primaryTerms::get).filter(Objects::nonNull);
+        return new Acknowledged(slots, asked.map(PrimaryTerm::acknowledged)
                         .filter(Objects::nonNull)
                         .toList());
     }
@@ -255,9 +256,7 @@ public final class Writer {
                 0,
                 log.unpublishedBytes(),
                 cleanup.backlog(),
-                primaryTerms.values().stream()
-                        .mapToLong(primaryTerm ->
-                                primaryTerm.checkpoints().retention().heldCheckpoints())
+                primaryTerms().stream().mapToLong(primaryTerm -> primaryTerm.checkpoints().retention().heldCheckpoints())
                         .max()
                         .orElse(0));
     }

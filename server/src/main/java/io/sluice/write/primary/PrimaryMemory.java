@@ -1,5 +1,7 @@
 package io.sluice.write.primary;
 
+import java.util.List;
+import io.sluice.load.Passes;
 import io.sluice.memory.Account;
 import io.sluice.memory.MemoryLedger;
 import java.io.IOException;
@@ -24,6 +26,9 @@ final class PrimaryMemory {
     private final Account unflushed;
     private final Account amended;
     private final ReplayRoom replayRoom = new ReplayRoom(this);
+    private final Set<ShardDocuments> open = ConcurrentHashMap.newKeySet();
+
+    /** Each write goes over these. Among thousands, one that holds nothing is left out until its next write. */
     private final Set<ShardDocuments> shards = ConcurrentHashMap.newKeySet();
 
     PrimaryMemory(MemoryLedger ledger) {
@@ -33,6 +38,21 @@ final class PrimaryMemory {
 
     /** Brings the accounts up to date. Refreshes and merges free memory without telling, so call it now and then. */
     void measure() {
+        boolean many = Passes.USUAL.areMany(open.size());
+        for (ShardDocuments shard : List.copyOf(shards)) {
+            if (open.contains(shard) && (!many || counts(shard))) continue;
+            shards.remove(shard);
+            // A write may have come just before that.
+            if (open.contains(shard) && counts(shard)) shards.add(shard);
+        }
+        updateAccounts();
+    }
+
+    private static boolean counts(ShardDocuments shard) {
+        return shard.unflushedBytes() + shard.amendedBytes() + shard.pace().fedBytes() > 0 || shard.pace().deciders() > 1;
+    }
+
+    private void updateAccounts() {
         unflushed.set(unflushedBytes());
         amended.set(amendedBytes());
     }
@@ -74,16 +94,19 @@ final class PrimaryMemory {
     }
 
     void add(ShardDocuments documents) {
+        open.add(documents);
         shards.add(documents);
     }
 
     void remove(ShardDocuments documents) {
+        open.remove(documents);
         shards.remove(documents);
     }
 
     /** Flushes if a shard that has grown, or the node, is over its limit. The delay is what slows a bulk load down. */
     void relieve(ShardDocuments grown, boolean busy) {
-        measure();
+        if (open.contains(grown)) shards.add(grown);
+        updateAccounts();
         long unflushedLimit = unflushed.roomBytes();
         try {
             if (grown.unflushedBytes() > SHARD_UNFLUSHED_BYTES) grown.flush();
