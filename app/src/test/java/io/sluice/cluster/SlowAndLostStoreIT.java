@@ -95,10 +95,13 @@ final class SlowAndLostStoreIT {
         cluster.storeFaults("{\"clients\": [\"" + cutOff + "\"], \"outage\": \"refuse\"}");
         cluster.callOn(cluster.primaryOf("items", 0), "PUT", "/items/_doc/2", "{}")
                 .ok();
-        // Until the limit has passed its copy may answer any search. Asked itself, it would give the age of its
-        // catalog,
-        // which may be 10 s more.
-        eventually(() -> assertThat(search(cluster.primaryOf("items", 0), "?preference=_only_nodes:" + cutOff)
+        // Until the limit has passed its copy may answer any search. Its own node may give the catalog's age instead.
+        // And the primary's node would remember the refusals, and not ask that copy in the last search.
+        String third = cluster.nodesHolding("items", 0, false).stream()
+                .filter(node -> !node.equals(cutOff))
+                .findAny()
+                .orElseThrow();
+        eventually(() -> assertThat(search(third, "?preference=_only_nodes:" + cutOff)
                         .ok()
                         .path("staleness_millis")
                         .asLong())

@@ -26,6 +26,7 @@ public final class Catalog {
     private final State state;
     private final Map<String, IndexMetadata> byUuid;
     private final Map<String, List<IndexMetadata>> byAlias;
+    private final List<String> damage;
 
     private record State(
             String clusterUuid,
@@ -66,12 +67,17 @@ public final class Catalog {
         this.state = state;
         this.byUuid = sameIndices.byUuid;
         this.byAlias = sameIndices.byAlias;
+        this.damage = sameIndices.damage;
     }
 
     private Catalog(State state) {
         this.state = state;
         this.byUuid = HashMap.newHashMap(state.indices.size());
         this.byAlias = new HashMap<>();
+        this.damage = state.indices.values().stream()
+                .map(index -> index.definition().damage())
+                .filter(Objects::nonNull)
+                .toList();
         for (IndexMetadata index : state.indices.values()) {
             byUuid.put(index.uuid(), index);
             index.aliases()
@@ -201,10 +207,7 @@ public final class Catalog {
 
     /** Why some indices' definitions could not be read. */
     public List<String> damage() {
-        return indices().values().stream()
-                .map(index -> index.definition().damage())
-                .filter(Objects::nonNull)
-                .toList();
+        return damage;
     }
 
     public Catalog with(IndexMetadata index) {

@@ -37,8 +37,7 @@ record Housekeeping(NodeContext node, ClusterMember cluster, CatalogService cata
         while (true) {
             node.fibers()
                     .sleep(node.passes()
-                            .routineGapMillis(
-                                    2 * status.current().storedShards().size(), DISK_EVERY_MILLIS));
+                            .idleGapMillis(status.current().storedShards().size(), DISK_EVERY_MILLIS));
             try {
                 node.fibers().perform(() -> {
                     for (ShardId shard : disk.stored()) {

@@ -19,6 +19,8 @@ final class StatusCache {
     /** With thousands of shards. It is how late the controller may hear that this node cannot reach the store. */
     private static final long LONGEST_GAP_MILLIS = 800;
 
+    private static final long FIGURES_LAST_MILLIS = 3_000;
+
     /** A takeover changes many shards at once, and one report can carry them all. */
     private static final long MIN_GAP_MILLIS = 5;
 
@@ -69,6 +71,12 @@ final class StatusCache {
         disk = DiskState.of(shardDisk);
     }
 
+    /** Whatever the controller must act on is told at once, so this is only how old the figures of many shards may be. */
+    private static long gapBetweenLists(int shards) {
+        long seldom = Math.min(Passes.USUAL.idleGapMillis(shards, 0), FIGURES_LAST_MILLIS);
+        return Passes.USUAL.routineGapMillis(shards, seldom);
+    }
+
     void keepCurrent(Replication replication, LoadWatch load, Runnable tellController) {
         long listsDueAt = 0;
         while (true) {
@@ -80,7 +88,7 @@ final class StatusCache {
             boolean lists = tell || fibers.millis() >= listsDueAt;
             List<NodeStatus.CopyStatus> copies = lists ? replication.copies() : current.copies();
             List<NodeStatus.PrimaryStatus> primaries = lists ? replication.primaries() : current.primaries();
-            if (lists) listsDueAt = fibers.millis() + Passes.USUAL.routineGapMillis(copies.size(), 0);
+            if (lists) listsDueAt = fibers.millis() + gapBetweenLists(copies.size());
             current = new NodeStatus(
                     store.failingMillis(),
                     now.freeBytes(),

@@ -216,6 +216,25 @@ final class WitnessesTest {
         assertThat(write).isCompleted();
     }
 
+    /** A known issue. The writer has stopped relying on the witness that the successor can reach, and only the other knows how long its log is. */
+    @Test
+    void aWriterThatIsCutOffTogetherWithAWitnessFailsOverEightSecondsLate() {
+        SimNode writer = start("a1");
+        SimNode together = start("a2");
+        SimNode successor = start("a3");
+        bucket.observe(promises);
+        assign(writer, 0);
+        for (SimNode cutOff : List.of(writer, together)) network.cut(cutOff.name(), successor.name(), 60_000);
+        write(writer, 1_000);
+        countOut(writer);
+        countOut(together);
+
+        long orderedAt = world.now();
+        assign(successor, 1);
+        assertThat(world.runUntil(() -> successor.run().primaries.containsKey(SHARD), 10_000)).isTrue();
+        assertThat(world.now() - orderedAt).isBetween(8_000L, 9_000L);
+    }
+
     private SimNode writerWithASilentWitness() {
         SimNode writer = start("a1");
         SimNode silent = start("a2");

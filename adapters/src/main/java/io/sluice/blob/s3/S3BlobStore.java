@@ -1,5 +1,6 @@
 package io.sluice.blob.s3;
 
+import javax.xml.stream.XMLInputFactory;
 import io.sluice.blob.BlobStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -33,6 +34,12 @@ public final class S3BlobStore implements BlobStore, Closeable {
     private static final long SYNCED_BYTES_PER_SECOND = 4 << 20;
     /** S3 may take minutes to join the parts. */
     private static final Duration COMPLETE_TIMEOUT = Duration.ofMinutes(2);
+
+    static {
+        // Otherwise the SDK searches every jar for a parser on each new thread that gets a 404, as a takeover's reads do.
+        System.getProperties()
+                .putIfAbsent(XMLInputFactory.class.getName(), XMLInputFactory.newDefaultFactory().getClass().getName());
+    }
 
     private final String bucket;
     private final Executor threads;

@@ -1,5 +1,6 @@
 package io.sluice.replication.follow;
 
+import io.sluice.cluster.Layout;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
@@ -35,6 +36,8 @@ final class HeadReader {
     /** The copies of a wide new index would otherwise ask for their records faster than its primaries can write them. */
     private static final int MISSES_PER_ROUND = 16;
 
+    private static final long ROUND_MILLIS = 900;
+
     /** A group's shards have seldom had more writers than it has members. */
     private static final int MOST_SAMPLES = 6;
 
@@ -51,6 +54,8 @@ final class HeadReader {
 
     /** The copies that found no owner, in the order in which they look again. */
     private final SequencedSet<Copy> ownerless = new LinkedHashSet<>();
+
+    private long nextRoundAt;
 
     /** {@code onOwnerRead} runs after each read of an owner record, which may have made a read of a head due. */
     HeadReader(NodeContext node, DecodedHeads heads, BiConsumer<Head, List<Copy>> onHead, Runnable onOwnerRead) {
@@ -82,12 +87,24 @@ final class HeadReader {
     }
 
     void findOwners(List<Copy> copies) {
+        // Each copy that opens comes here, so those that have asked in vain keep a pace of their own.
+        boolean roundIsDue = node.now() >= nextRoundAt;
+        if (roundIsDue) nextRoundAt = node.now() + ROUND_MILLIS;
+        List<Copy> again = ownerless.stream().limit(roundIsDue ? MISSES_PER_ROUND : 0).toList();
+        unasked(copies).stream().filter(this::awaitsFirstOwner).forEach(ownerless::add);
         if (node.passes().areMany(unasked(copies).size()))
             node.fibers().waitFor(node.fibers().run(() -> findOwnersBySample(copies)), SAMPLING_MILLIS);
-        List<Copy> due = Stream.concat(
-                        unasked(copies).stream(), ownerless.stream().limit(MISSES_PER_ROUND))
-                .toList();
-        due.forEach(this::findOwner);
+        Stream.concat(unasked(copies).stream(), again.stream()).toList().forEach(this::findOwner);
+    }
+
+    /** A new shard's record is not there yet, and its first hint will name the writer. Among many, that is worth waiting for. */
+    private boolean awaitsFirstOwner(Copy copy) {
+        Layout.Assignment assignment = node.assignment(copy.shard());
+        return node.passes().areMany(node.cluster().layout().shards().size())
+                && assignment != null
+                && assignment.replacesTerm() == 0
+                && node.importHost() == null
+                && !node.host().existedAtStart(copy.shard());
     }
 
     private List<Copy> unasked(List<Copy> copies) {
