@@ -1,5 +1,6 @@
 package io.sluice.replication;
 
+import io.sluice.load.ShardTurns;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Head;
@@ -43,7 +44,7 @@ final class PrimaryRole implements Takeover.Order {
     private final ShardId shard;
     private final Follower follower;
     private final Takeover takeover;
-    private final TakeoverTurns turns;
+    private final ShardTurns turns;
     private final Supplier<Writer> writers;
     private final DamagedShards damaged;
     private final boolean first;
@@ -63,7 +64,7 @@ final class PrimaryRole implements Takeover.Order {
             ShardId shard,
             Follower follower,
             Takeover takeover,
-            TakeoverTurns turns,
+            ShardTurns turns,
             Supplier<Writer> writers,
             DamagedShards damaged,
             boolean first) {

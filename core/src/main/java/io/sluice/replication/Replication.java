@@ -1,5 +1,6 @@
 package io.sluice.replication;
 
+import io.sluice.load.ShardTurns;
 import io.sluice.cluster.ChangedShards;
 import io.sluice.blob.Priority;
 import io.sluice.cluster.Layout;
@@ -34,11 +35,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's replication: it opens the copies and takes the primaries that the layout names. For fibers only. */
 public final class Replication {
+    /** The owner record is read and written, and the rest is shared. */
+    private static final double REQUESTS_A_TAKEOVER = 2.5;
+
     private final NodeContext node;
     private final Follower follower;
     private final Witnesses witnesses;
     private final Takeover takeover;
-    private final TakeoverTurns turns;
+    private final ShardTurns turns;
     private final DamagedShards damaged;
     private final SortedMap<ShardId, PrimaryRole> roles = new TreeMap<>();
 
@@ -59,7 +63,7 @@ public final class Replication {
         this.follower = new Follower(node, this::onSealed, this::onDamagedHead);
         this.witnesses = new Witnesses(node);
         this.takeover = new Takeover(node.fibers(), node.bucket(), node.logBytes(), node.passes(), witnesses::ask);
-        this.turns = new TakeoverTurns(node);
+        this.turns = new ShardTurns(node.fibers(), node.passes(), () -> node.bucket().budget().share() / REQUESTS_A_TAKEOVER);
         takeover.onLogged(turns::hasten);
         takeover.expect(turns::upcoming);
     }

@@ -30,7 +30,11 @@ final class ServedCopies implements LocalCopies {
         Copy copy = replication.copy(shard);
         // The proof is read first, so that the view is at least as new as what it proves.
         Freshness freshness = copy == null ? null : copy.freshness();
-        if (copy == null || freshness == null) return null;
+        if (copy == null) return null;
+        if (freshness == null) {
+            copy.hasten();
+            return null;
+        }
         ShardView view = ((LuceneStorage) copy.storage()).acquire();
         return view == null ? null : new ProvenView(view, freshness);
     }

@@ -1,5 +1,6 @@
 package io.sluice.sim;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.Layout;
@@ -87,6 +88,12 @@ final class WideIndexTest {
             public void forEach(BiConsumer<? super ShardId, ? super Layout.Assignment> action) {
                 walksOfTheLayout++;
                 super.forEach(action);
+            }
+
+            @Override
+            public Set<Map.Entry<ShardId, Layout.Assignment>> entrySet() {
+                walksOfTheLayout++;
+                return super.entrySet();
             }
         };
         for (ShardId shard : shards)

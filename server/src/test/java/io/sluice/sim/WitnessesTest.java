@@ -224,10 +224,16 @@ final class WitnessesTest {
         SimNode successor = start("a3");
         bucket.observe(promises);
         assign(writer, 0);
-        for (SimNode cutOff : List.of(writer, together)) network.cut(cutOff.name(), successor.name(), 60_000);
+        for (SimNode cutOff : List.of(writer, together)) {
+            network.cut(cutOff.name(), successor.name(), 60_000);
+            network.cut(successor.name(), cutOff.name(), 60_000);
+        }
         write(writer, 1_000);
         countOut(writer);
         countOut(together);
+        // Told of the order, it would release the shard.
+        nodes.remove(writer);
+
 
         long orderedAt = world.now();
         assign(successor, 1);

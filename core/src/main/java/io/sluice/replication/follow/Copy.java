@@ -1,5 +1,7 @@
 package io.sluice.replication.follow;
 
+import io.sluice.format.Keys;
+import io.sluice.load.ShardTurns;
 import java.util.function.Consumer;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
@@ -50,6 +52,7 @@ public final class Copy {
     private final NodeContext node;
     private final ShardId shard;
     private final SliceFetcher sliceFetcher;
+    private final ShardTurns turns;
     private final FollowedWriter source = new FollowedWriter();
     private final Proofs proofs;
     private final UnseenWrites unseen;
@@ -66,15 +69,20 @@ public final class Copy {
     private @Nullable Head lookedUpIn;
     private Head.@Nullable Entry lookedUp;
     private boolean promoting;
+    private volatile boolean awaited;
+    private boolean hadTurn;
+    private long turnsWaited;
     private int failures;
     private @Nullable String failure;
     private @Nullable CorruptDataException damage;
 
     /** @param closed the shard's last copy on this node, if this one takes its place */
-    Copy(NodeContext node, ShardId shard, SliceFetcher sliceFetcher, Consumer<Copy> onNewTerm, @Nullable Copy closed) {
+    Copy(NodeContext node, ShardId shard, SliceFetcher sliceFetcher, ShardTurns turns, Consumer<Copy> onNewTerm, @Nullable Copy closed) {
         this.node = node;
         this.shard = shard;
         this.sliceFetcher = sliceFetcher;
+        this.turns = turns;
+        turns.expect(shard);
         this.onNewTerm = onNewTerm;
         this.proofs = new Proofs(node.now());
         this.leaders = new LeaderProofs(node.host(), Moment.now(node.fibers()));
@@ -153,6 +161,13 @@ public final class Copy {
         return changes.await(() -> applied != null && applied.maxSeqNo() >= seqNo, millis);
     }
 
+    /** A request needs this copy, which then loads before the others that wait. Any thread may call it. */
+    public void hasten() {
+        if (awaited) return;
+        awaited = true;
+        node.fibers().start(() -> turns.hasten(shard));
+    }
+
     public long heardTerm() {
         return source.term();
     }
@@ -186,6 +201,7 @@ public final class Copy {
         CheckpointId goal = base == null ? CheckpointId.NONE : base.id();
         if (base != null) aimAt(base);
         promoting = true;
+        if (applied == null) hasten();
         failures = 0;
         BooleanSupplier over =
                 () -> !open || failures >= FAILURES_TO_REPORT || (loader != null && !goal.isAfter(appliedId()));
@@ -307,6 +323,8 @@ public final class Copy {
                 && current != null
                 && pointer.id().isAfter(appliedId())
                 && !current.hasSlice(pointer)
+                // One request serves all that are in a pack. Any other can wait for the copy's turn.
+                && (hadTurn || Keys.isPack(pointer.slice().key()))
                 && sliceFetcher.allowsOneMore(current.slicesHeld());
     }
 
@@ -360,12 +378,17 @@ public final class Copy {
                 applied == null ? 0 : applied.sizeBytes(),
                 current == null ? 0 : current.bytesBehind(),
                 current == null ? 0 : current.bytesFetched(),
-                current == null ? 0 : current.progress(),
+                progress(current),
                 failures >= FAILURES_TO_REPORT ? failure : null);
+    }
+
+    private long progress(@Nullable CheckpointLoader current) {
+        return (hadTurn ? turnsWaited : turns.dealt()) + (current == null ? 0 : current.progress());
     }
 
     void close() {
         open = false;
+        turns.end(shard);
         changes.announce();
     }
 
@@ -393,8 +416,14 @@ public final class Copy {
     private void step() {
         CheckpointLoader current = loader;
         if (current == null) {
-            current = new CheckpointLoader(
-                    node, shard, node.fibers().call(() -> node.host().open(shard)));
+            awaitTurn();
+            if (!open) return;
+            try {
+                current = new CheckpointLoader(node, shard, node.fibers().call(() -> node.host().open(shard)));
+            } finally {
+                turns.end(shard);
+            }
+            if (open) turns.expect(shard);
             loader = current;
             changes.announce();
         }
@@ -403,8 +432,24 @@ public final class Copy {
         // Merges start here, between the other steps, so that tidying never deletes a download under way.
         followedEntry = source.entry();
         if (followedEntry != null) current.merges().follow(followedEntry);
-        if (behind()) apply(current, Objects.requireNonNull(latest));
+        if (behind() && !hadTurn) {
+            awaitTurn();
+            hadTurn = true;
+            turnsWaited = turns.dealt();
+        }
+        try {
+            if (open && behind()) apply(current, Objects.requireNonNull(latest));
+        } finally {
+            if (hadTurn) turns.end(shard);
+        }
         if (applied != null) current.tidy(applied);
+    }
+
+    /** A node that starts with thousands of copies opens their folders in turns, and then their first checkpoints. */
+    private void awaitTurn() {
+        turns.expect(shard);
+        if (awaited) turns.hasten(shard);
+        turns.await(shard);
     }
 
     private void apply(CheckpointLoader current, Pointer aim) {

@@ -1,5 +1,6 @@
 package io.sluice.replication.follow;
 
+import io.sluice.load.ShardTurns;
 import java.util.Collection;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -66,6 +67,7 @@ public final class Follower {
     private final LogWatch logWatch;
     private final Signal wake;
     private final DecodedHeads heads;
+    private final ShardTurns firstLoads;
     private final Map<ShardId, Copy> copies = new ConcurrentHashMap<>();
 
     /** The same copies. */
@@ -84,6 +86,7 @@ public final class Follower {
         this.sliceFetcher = new SliceFetcher(node);
         this.wake = new Signal(node.fibers());
         this.heads = new DecodedHeads(node.fibers());
+        this.firstLoads = new ShardTurns(node.fibers(), node.passes(), node.bucket().budget()::share);
         this.headReader = new HeadReader(node, heads, this::learn, wake::raise);
         this.logWatch = new LogWatch(node, inOrder.values(), copies::get);
     }
@@ -217,7 +220,7 @@ public final class Follower {
     }
 
     private void open(ShardId shard, @Nullable Copy closed) {
-        Copy copy = new Copy(node, shard, sliceFetcher, logWatch::askSoon, closed);
+        Copy copy = new Copy(node, shard, sliceFetcher, firstLoads, logWatch::askSoon, closed);
         copies.put(shard, copy);
         inOrder.put(shard, copy);
         wake.raise();

@@ -91,21 +91,12 @@ final class HeadReader {
         boolean roundIsDue = node.now() >= nextRoundAt;
         if (roundIsDue) nextRoundAt = node.now() + ROUND_MILLIS;
         List<Copy> again = ownerless.stream().limit(roundIsDue ? MISSES_PER_ROUND : 0).toList();
-        unasked(copies).stream().filter(this::awaitsFirstOwner).forEach(ownerless::add);
+        
         if (node.passes().areMany(unasked(copies).size()))
             node.fibers().waitFor(node.fibers().run(() -> findOwnersBySample(copies)), SAMPLING_MILLIS);
         Stream.concat(unasked(copies).stream(), again.stream()).toList().forEach(this::findOwner);
     }
 
-    /** A new shard's record is not there yet, and its first hint will name the writer. Among many, that is worth waiting for. */
-    private boolean awaitsFirstOwner(Copy copy) {
-        Layout.Assignment assignment = node.assignment(copy.shard());
-        return node.passes().areMany(node.cluster().layout().shards().size())
-                && assignment != null
-                && assignment.replacesTerm() == 0
-                && node.importHost() == null
-                && !node.host().existedAtStart(copy.shard());
-    }
 
     private List<Copy> unasked(List<Copy> copies) {
         return copies.stream()

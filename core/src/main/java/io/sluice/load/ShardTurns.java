@@ -1,7 +1,7 @@
-package io.sluice.replication;
+package io.sluice.load;
 
+import java.util.function.DoubleSupplier;
 import io.sluice.id.ShardId;
-import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Signal;
 import java.util.Collection;
@@ -16,17 +16,17 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lines up a node's takeovers when it has many. Begun together, thousands would all end late, and run the store out of requests. So those
- * that something <i>awaits</i> go first, and the rest follow at the pace of the node's share. For fibers only.
+ * Lines up one kind of a node's work on its shards, such as their takeovers, when those are many. Begun together, thousands would all end
+ * late, take a thread each and run the store out of requests. So those that something <i>awaits</i> go first, and the rest follow at the pace
+ * of the node's share. For fibers only.
  */
-final class TakeoverTurns {
+public final class ShardTurns {
     private static final int MOST_AT_ONCE = 128;
 
     /** So few leave the processors to those that are awaited. They are also the first to go, before anybody has asked. */
     private static final int MOST_BESIDE_AWAITED = 24;
 
-    /** The owner record is read and written, and the rest is shared. */
-    private static final double REQUESTS_EACH = 2.5;
+    
 
     /** So many need not wait for the share, as other urgent requests do not. */
     private static final double BURST = 400;
@@ -39,7 +39,17 @@ final class TakeoverTurns {
 
     private static final long POLL_MILLIS = 20;
 
-    private final NodeContext node;
+    /**
+     * A fiber that wakes so late shows that the node is short of processors. More turns at once then get no more done, and their threads
+     * starve the one that answers the controller.
+     */
+    private static final long LATE_MILLIS = 15;
+
+    private static final int FEWEST_AT_ONCE = 4;
+
+    private final Fibers fibers;
+    private final Passes passes;
+    private final DoubleSupplier perSecond;
     private final Signal wake;
     private final Set<ShardId> unfinished = new HashSet<>();
     private final SequencedMap<ShardId, CompletableFuture<Boolean>> waiting = new LinkedHashMap<>();
@@ -48,50 +58,59 @@ final class TakeoverTurns {
     private final Set<ShardId> awaitedUnderWay = new HashSet<>();
     private boolean dealing;
     private int room;
+    private long dealt;
 
-    TakeoverTurns(NodeContext node) {
-        this.node = node;
-        this.wake = new Signal(node.fibers());
+    /** @param perSecond how many turns the node's share of requests pays for */
+    public ShardTurns(Fibers fibers, Passes passes, DoubleSupplier perSecond) {
+        this.fibers = fibers;
+        this.passes = passes;
+        this.perSecond = perSecond;
+        this.wake = new Signal(fibers);
     }
 
     /** The shard is about to ask for its turn. */
-    void expect(ShardId shard) {
+    public void expect(ShardId shard) {
         unfinished.add(shard);
     }
 
-    /** Returns once the shard may be taken, or {@link #end} was called. */
-    void await(ShardId shard) {
+    /** Returns once the work on the shard may begin, or {@link #end} was called. */
+    public void await(ShardId shard) {
         expect(shard);
-        if (!node.passes().areMany(unfinished.size())) return;
+        if (!passes.areMany(unfinished.size())) return;
         CompletableFuture<Boolean> turn = new CompletableFuture<>();
         waiting.put(shard, turn);
-        if (!dealing) node.fibers().start(this::deal);
+        if (!dealing) fibers.start(this::deal);
         dealing = true;
-        node.fibers().waitFor(turn, Fibers.FOREVER);
+        fibers.waitFor(turn, Fibers.FOREVER);
     }
 
     /** A request waits for the shard, or its copies lack a write. */
-    void hasten(ShardId shard) {
+    public void hasten(ShardId shard) {
         if (begunAt.containsKey(shard)) awaitedUnderWay.add(shard);
         else if (unfinished.contains(shard) && awaited.add(shard)) wake.raise();
     }
 
-    /** The shard takes writes, or is no longer being taken. */
-    void end(ShardId shard) {
+    /** The work is done, or is no longer wanted. */
+    public void end(ShardId shard) {
         unfinished.remove(shard);
         awaited.remove(shard);
-        if (begunAt.remove(shard) != null) room = Math.min(MOST_AT_ONCE, room + 2);
+        if (begunAt.remove(shard) != null) room = Math.min(MOST_AT_ONCE, room + 1);
         awaitedUnderWay.remove(shard);
         CompletableFuture<Boolean> turn = waiting.remove(shard);
         if (turn != null) turn.complete(false);
     }
 
+    /** It grows while the line moves. */
+    public long dealt() {
+        return dealt;
+    }
+
     /** Those that have had their turn or need none, and the next in line. */
-    Collection<ShardId> upcoming() {
+    public Collection<ShardId> upcoming() {
         Set<ShardId> soon = new HashSet<>(unfinished);
         waiting.keySet().stream()
                 .filter(shard -> !awaited.contains(shard))
-                .skip(node.passes().shardsWorth(FREED_AHEAD))
+                .skip(passes.shardsWorth(FREED_AHEAD))
                 .forEach(soon::remove);
         return soon;
     }
@@ -100,17 +119,20 @@ final class TakeoverTurns {
         double credit = BURST;
         room = MOST_BESIDE_AWAITED;
         while (!waiting.isEmpty()) {
-            long now = node.now();
+            long now = fibers.millis();
             while (!begunAt.isEmpty() && now - begunAt.firstEntry().getValue() >= LONGEST_TURN_MILLIS)
                 awaitedUnderWay.remove(begunAt.pollFirstEntry().getKey());
             for (ShardId next = next(credit); next != null; next = next(credit)) {
                 credit = Math.max(0, credit - 1);
                 begunAt.put(next, now);
+                dealt++;
                 if (awaited.remove(next)) awaitedUnderWay.add(next);
                 Objects.requireNonNull(waiting.remove(next)).complete(true);
             }
+            long sleptAt = fibers.millis();
             wake.await(POLL_MILLIS);
-            double earned = node.bucket().budget().share() / REQUESTS_EACH * (double) (node.now() - now) / 1_000;
+            if (fibers.millis() - sleptAt >= POLL_MILLIS + LATE_MILLIS) room = Math.max(FEWEST_AT_ONCE, room / 2);
+            double earned = perSecond.getAsDouble() * (double) (fibers.millis() - now) / 1_000;
             credit = Math.max(credit, Math.min(MOST_BESIDE_AWAITED, credit + earned));
         }
         dealing = false;
@@ -119,10 +141,10 @@ final class TakeoverTurns {
     private @Nullable ShardId next(double credit) {
         if (waiting.isEmpty()) return null;
         for (ShardId shard : awaited) {
-            if (waiting.containsKey(shard)) return awaitedUnderWay.size() < MOST_AT_ONCE ? shard : null;
+            if (waiting.containsKey(shard)) return awaitedUnderWay.size() < Math.max(room, MOST_BESIDE_AWAITED * 2) ? shard : null;
         }
         int others = begunAt.size() - awaitedUnderWay.size();
-        boolean hasRoom = others < node.passes().shardsWorth(awaitedUnderWay.isEmpty() ? room : MOST_BESIDE_AWAITED);
+        boolean hasRoom = others < passes.shardsWorth(awaitedUnderWay.isEmpty() ? room : Math.min(room, MOST_BESIDE_AWAITED));
         return hasRoom && credit >= 1 ? waiting.firstEntry().getKey() : null;
     }
 }
