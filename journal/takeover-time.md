@@ -50,8 +50,7 @@ shards, so few were answered until the whole backlog was done. Builds were alter
 The p99 was lower in 12 of the 15 pairs, and so was the gap. The takeover itself was also quicker in most of the later build's runs,
 which the order of a queue cannot explain, so some of the gain is chance. The last run of the second row shared its cores with a build.
 
-What is left is mostly the replay and the first flush. Taking writes before that checkpoint is published would hide the flush, but a
-successor relies on a term without a checkpoint having taken no writes, so it needs a change to the protocol and its models.
+What is left is mostly the replay and the first flush. [Writes are now applied meanwhile](fewer-takeover-steps.md), and answered once that checkpoint is published.
 
 ## A successor whose files are not in memory
 

@@ -33,7 +33,10 @@ with Cluster("--nodes", 1, *QUICK) as c:
     c.ok("PUT", "/items", {"settings": {"number_of_replicas": 0}, "mappings": mappings})
     for first in range(0, DOCUMENTS, 100):
         some = [
-            ({"index": {"_id": key}}, {"noise": base64.b64encode(os.urandom(20_000)).decode()})
+            (
+                {"index": {"_id": key}},
+                {"noise": base64.b64encode(os.urandom(20_000)).decode()},
+            )
             for key in range(first, first + 100)
         ]
         until(lambda some=some: bulk(some), what="a bulk")

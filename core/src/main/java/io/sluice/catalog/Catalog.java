@@ -232,66 +232,74 @@ public final class Catalog {
     }
 
     public Catalog with(RetentionHolds next) {
-        return new Catalog(this, new State(
-                clusterUuid(),
-                version(),
-                fence(),
-                indices(),
-                deleted(),
-                next,
-                scripts(),
-                templates(),
-                rebuilds(),
-                state.jobs,
-                extensions()));
+        return new Catalog(
+                this,
+                new State(
+                        clusterUuid(),
+                        version(),
+                        fence(),
+                        indices(),
+                        deleted(),
+                        next,
+                        scripts(),
+                        templates(),
+                        rebuilds(),
+                        state.jobs,
+                        extensions()));
     }
 
     public Catalog with(StoredScripts next) {
         if (next.equals(scripts())) return this;
-        return new Catalog(this, new State(
-                clusterUuid(),
-                version(),
-                fence(),
-                indices(),
-                deleted(),
-                holds(),
-                next,
-                templates(),
-                rebuilds(),
-                state.jobs,
-                extensions()));
+        return new Catalog(
+                this,
+                new State(
+                        clusterUuid(),
+                        version(),
+                        fence(),
+                        indices(),
+                        deleted(),
+                        holds(),
+                        next,
+                        templates(),
+                        rebuilds(),
+                        state.jobs,
+                        extensions()));
     }
 
     public Catalog with(StoredTemplates next) {
         if (next.equals(templates())) return this;
-        return new Catalog(this, new State(
-                clusterUuid(),
-                version(),
-                fence(),
-                indices(),
-                deleted(),
-                holds(),
-                scripts(),
-                next,
-                rebuilds(),
-                state.jobs,
-                extensions()));
+        return new Catalog(
+                this,
+                new State(
+                        clusterUuid(),
+                        version(),
+                        fence(),
+                        indices(),
+                        deleted(),
+                        holds(),
+                        scripts(),
+                        next,
+                        rebuilds(),
+                        state.jobs,
+                        extensions()));
     }
 
     public Catalog with(CatalogExtensions next) {
         if (next.equals(extensions())) return this;
-        return new Catalog(this, new State(
-                clusterUuid(),
-                version(),
-                fence(),
-                indices(),
-                deleted(),
-                holds(),
-                scripts(),
-                templates(),
-                rebuilds(),
-                state.jobs,
-                next));
+        return new Catalog(
+                this,
+                new State(
+                        clusterUuid(),
+                        version(),
+                        fence(),
+                        indices(),
+                        deleted(),
+                        holds(),
+                        scripts(),
+                        templates(),
+                        rebuilds(),
+                        state.jobs,
+                        next));
     }
 
     /** It takes the place of any entry of its job. */
@@ -326,33 +334,37 @@ public final class Catalog {
     private Catalog withJobs(Stream<JobEntry> next) {
         SortedMap<Long, JobEntry> byId = new TreeMap<>();
         next.forEach(job -> byId.put(job.id(), job));
-        return new Catalog(this, new State(
-                clusterUuid(),
-                version(),
-                fence(),
-                indices(),
-                deleted(),
-                holds(),
-                scripts(),
-                templates(),
-                rebuilds(),
-                byId,
-                extensions()));
+        return new Catalog(
+                this,
+                new State(
+                        clusterUuid(),
+                        version(),
+                        fence(),
+                        indices(),
+                        deleted(),
+                        holds(),
+                        scripts(),
+                        templates(),
+                        rebuilds(),
+                        byId,
+                        extensions()));
     }
 
     Catalog withRebuilds(Stream<Rebuild> next) {
-        return new Catalog(this, new State(
-                clusterUuid(),
-                version(),
-                fence(),
-                indices(),
-                deleted(),
-                holds(),
-                scripts(),
-                templates(),
-                next.toList(),
-                state.jobs,
-                extensions()));
+        return new Catalog(
+                this,
+                new State(
+                        clusterUuid(),
+                        version(),
+                        fence(),
+                        indices(),
+                        deleted(),
+                        holds(),
+                        scripts(),
+                        templates(),
+                        next.toList(),
+                        state.jobs,
+                        extensions()));
     }
 
     /** It ends any rebuild of the index. It throws a 400 while a snapshot of the index is being taken, which its user may be counting on. */
@@ -424,51 +436,58 @@ public final class Catalog {
     }
 
     Catalog withFenceRaised() {
-        return new Catalog(this, new State(
-                clusterUuid(),
-                version(),
-                fence() + 1,
-                indices(),
-                deleted(),
-                holds(),
-                scripts(),
-                templates(),
-                rebuilds(),
-                state.jobs,
-                extensions()));
+        return new Catalog(
+                this,
+                new State(
+                        clusterUuid(),
+                        version(),
+                        fence() + 1,
+                        indices(),
+                        deleted(),
+                        holds(),
+                        scripts(),
+                        templates(),
+                        rebuilds(),
+                        state.jobs,
+                        extensions()));
     }
 
     Catalog withVersion(long next) {
-        return new Catalog(this, new State(
-                clusterUuid(),
-                next,
-                fence(),
-                indices(),
-                deleted(),
-                holds(),
-                scripts(),
-                templates(),
-                rebuilds(),
-                state.jobs,
-                extensions()));
+        return new Catalog(
+                this,
+                new State(
+                        clusterUuid(),
+                        next,
+                        fence(),
+                        indices(),
+                        deleted(),
+                        holds(),
+                        scripts(),
+                        templates(),
+                        rebuilds(),
+                        state.jobs,
+                        extensions()));
     }
 
     private Catalog withDeleted(Stream<ShardId> next) {
-        return new Catalog(this, new State(
-                clusterUuid(),
-                version(),
-                fence(),
-                indices(),
-                next.toList(),
-                holds(),
-                scripts(),
-                templates(),
-                rebuilds(),
-                state.jobs,
-                extensions()));
+        return new Catalog(
+                this,
+                new State(
+                        clusterUuid(),
+                        version(),
+                        fence(),
+                        indices(),
+                        next.toList(),
+                        holds(),
+                        scripts(),
+                        templates(),
+                        rebuilds(),
+                        state.jobs,
+                        extensions()));
     }
 
-    private static SortedMap<String, IndexMetadata> byName(SortedMap<String, IndexMetadata> others, Collection<IndexMetadata> indices) {
+    private static SortedMap<String, IndexMetadata> byName(
+            SortedMap<String, IndexMetadata> others, Collection<IndexMetadata> indices) {
         SortedMap<String, IndexMetadata> named = new TreeMap<>(others);
         indices.forEach(index -> named.put(index.name(), index));
         return Collections.unmodifiableSortedMap(named);

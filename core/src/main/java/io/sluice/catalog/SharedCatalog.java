@@ -133,11 +133,14 @@ public final class SharedCatalog implements CatalogService {
         transport.register(
                 READ, (_, _) -> fibers.supply(() -> OneField.of(stored.refresh().version())));
         transport.register(RELAY, (_, _) -> fibers.supply(this::relay));
-        transport.register(TURN, (from, request) -> fibers.supply(() -> {
-            stored.turns().onClaim(from, Records.fromBytes(request, CatalogTurns.Claim.class));
-            return new byte[0];
-        }));
-        stored.turns().tellOthersBy(claim -> Broadcast.call(transport, audience.get().live(), TURN, Records.toBytes(claim)));
+        transport.register(
+                TURN,
+                (from, request) -> fibers.supply(() -> {
+                    stored.turns().onClaim(from, Records.fromBytes(request, CatalogTurns.Claim.class));
+                    return new byte[0];
+                }));
+        stored.turns()
+                .tellOthersBy(claim -> Broadcast.call(transport, audience.get().live(), TURN, Records.toBytes(claim)));
     }
 
     @Override

@@ -11,7 +11,8 @@ public final class ChangedShards {
     /** The shards that are new, gone or otherwise assigned, in order. It walks both layouts once, and looks nothing up. */
     public static List<ShardId> between(Layout before, Layout after) {
         List<ShardId> changed = new ArrayList<>();
-        if (LayoutVersion.of(after).equals(LayoutVersion.of(before)) && after.shards().equals(before.shards())) return changed;
+        if (LayoutVersion.of(after).equals(LayoutVersion.of(before))
+                && after.shards().equals(before.shards())) return changed;
         var olds = before.shards().entrySet().iterator();
         var old = olds.hasNext() ? olds.next() : null;
         for (var now : after.shards().entrySet()) {

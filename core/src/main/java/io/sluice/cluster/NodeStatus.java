@@ -1,16 +1,16 @@
 package io.sluice.cluster;
 
-import java.util.function.Function;
-import java.util.TreeSet;
-import java.util.ArrayList;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.load.NodeLoad;
 import io.sluice.schema.PlusOne;
 import io.sluice.schema.Tag;
 import io.sluice.shard.Freshness;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

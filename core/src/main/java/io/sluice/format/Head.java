@@ -115,7 +115,7 @@ public record Head(
 
     private int placeOf(ShardId shard) {
         int place = ShardId.firstFrom(shard, entries, Entry::shard);
- return place < entries.size() && entries.get(place).shard().equals(shard) ? place : -1;
+        return place < entries.size() && entries.get(place).shard().equals(shard) ? place : -1;
     }
 
     /** The shard's entry if it is of that term. A shard can return to an earlier writer, whose old entry is void. */

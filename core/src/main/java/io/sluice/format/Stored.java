@@ -21,7 +21,8 @@ public record Stored<T>(T value, String etag) {
         return datedHead(requests, writer, Head::decode).value();
     }
 
-    public static Requests.Dated<Stored<Head>> datedHead(Requests requests, String writer, Function<byte[], Head> decoder) {
+    public static Requests.Dated<Stored<Head>> datedHead(
+            Requests requests, String writer, Function<byte[], Head> decoder) {
         Requests.Dated<BlobStore.Blob> read = requests.getDated(Keys.head(writer));
         if (read == null) throw new CorruptDataException(Keys.head(writer) + " is missing from the bucket");
         return new Requests.Dated<>(of(Keys.head(writer), read.value(), decoder), read.sentAt());

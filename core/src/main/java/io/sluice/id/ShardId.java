@@ -1,10 +1,10 @@
 package io.sluice.id;
 
-import java.util.function.Function;
-import java.util.List;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** One shard of one index. The uuid is never reused, so a recreated index shares nothing with its namesake. */

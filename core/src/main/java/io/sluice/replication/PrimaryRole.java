@@ -1,6 +1,5 @@
 package io.sluice.replication;
 
-import io.sluice.load.ShardTurns;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Head;
@@ -19,6 +18,7 @@ import io.sluice.replication.takeover.ShardLog;
 import io.sluice.replication.takeover.Takeover;
 import io.sluice.runtime.Changes;
 import io.sluice.runtime.Fibers;
+import io.sluice.runtime.ShardTurns;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;

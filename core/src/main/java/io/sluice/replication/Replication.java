@@ -1,8 +1,7 @@
 package io.sluice.replication;
 
-import io.sluice.load.ShardTurns;
-import io.sluice.cluster.ChangedShards;
 import io.sluice.blob.Priority;
+import io.sluice.cluster.ChangedShards;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Head;
@@ -20,6 +19,7 @@ import io.sluice.replication.publish.WriterFigures;
 import io.sluice.replication.takeover.Seals;
 import io.sluice.replication.takeover.Takeover;
 import io.sluice.replication.takeover.Witnesses;
+import io.sluice.runtime.ShardTurns;
 import io.sluice.schema.OneField;
 import io.sluice.schema.Records;
 import java.util.HashSet;
@@ -55,7 +55,6 @@ public final class Replication {
     private Layout followed = Layout.NONE;
     private @Nullable CompletableFuture<Writer> writer;
     private WriterFigures earlierWriters = WriterFigures.NONE;
-    
 
     public Replication(NodeContext node) {
         this.node = node;
@@ -63,7 +62,8 @@ public final class Replication {
         this.follower = new Follower(node, this::onSealed, this::onDamagedHead);
         this.witnesses = new Witnesses(node);
         this.takeover = new Takeover(node.fibers(), node.bucket(), node.logBytes(), node.passes(), witnesses::ask);
-        this.turns = new ShardTurns(node.fibers(), node.passes(), () -> node.bucket().budget().share() / REQUESTS_A_TAKEOVER);
+        this.turns = new ShardTurns(
+                node.fibers(), node.passes(), () -> node.bucket().budget().share() / REQUESTS_A_TAKEOVER);
         takeover.onLogged(turns::hasten);
         takeover.expect(turns::upcoming);
     }
@@ -85,7 +85,8 @@ public final class Replication {
                             Writer running = runningWriter();
                             Acknowledged.Question asked = Records.fromBytes(request, Acknowledged.Question.class);
                             return Records.toBytes(
-                                    running != null && running.id().equals(asked.writer()) ? running.acknowledged(asked.shards())
+                                    running != null && running.id().equals(asked.writer())
+                                            ? running.acknowledged(asked.shards())
                                             : Acknowledged.NOTHING);
                         }));
         node.transport()
@@ -174,8 +175,6 @@ public final class Replication {
         });
     }
 
-    
-
     private void followLayout() {
         Layout layout = node.cluster().layout();
 
@@ -193,7 +192,8 @@ public final class Replication {
         if (role != null) role.onLayout();
         else if (assignment != null && node.name().equals(assignment.primary())) startRole(shard);
 
-        if (roles.containsKey(shard) || (assignment != null && assignment.replicas().contains(node.name()))) follower.add(shard);
+        if (roles.containsKey(shard)
+                || (assignment != null && assignment.replicas().contains(node.name()))) follower.add(shard);
         else follower.drop(shard);
 
         if (assignment != null && assignment.primary() != null) everLed.add(shard);

@@ -1,10 +1,10 @@
 package io.sluice.metrics;
 
-import io.sluice.catalog.Catalog;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.ClusterView;

@@ -80,7 +80,10 @@ final class StatusCache {
     void keepCurrent(Replication replication, LoadWatch load, Runnable tellController) {
         long listsDueAt = 0;
         while (true) {
-            changed.await(Math.clamp(Passes.USUAL.routineGapMillis(current.copies().size(), 0) / 3, UPDATE_EVERY_MILLIS, LONGEST_GAP_MILLIS));
+            changed.await(Math.clamp(
+                    Passes.USUAL.routineGapMillis(current.copies().size(), 0) / 3,
+                    UPDATE_EVERY_MILLIS,
+                    LONGEST_GAP_MILLIS));
             boolean tell = urgent;
             urgent = false;
             DiskState now = disk;

@@ -78,26 +78,31 @@ final class BucketCatalogTest {
     void aSlowNodeGetsItsChangeInAmongBusyOnesOnlyByTurns(boolean tellsOfTurns, boolean stored) {
         World world = new World(1);
         List<BucketCatalog> catalogs = new ArrayList<>();
-        List<SimFibers> nodes = Stream.generate(() -> new SimFibers(world)).limit(NODES).toList();
+        List<SimFibers> nodes =
+                Stream.generate(() -> new SimFibers(world)).limit(NODES).toList();
         for (SimFibers fibers : nodes) {
             SimStore.Faults own = new SimStore.Faults();
             own.addedMillis = catalogs.isEmpty() ? 700 : 0;
             SimStore store = new SimStore(world, objects, fibers, own);
-            fibers.start(() -> catalogs.add(new BucketCatalog(fibers, new Bucket(fibers, _ -> store, Bucket.PART_BYTES))));
+            fibers.start(
+                    () -> catalogs.add(new BucketCatalog(fibers, new Bucket(fibers, _ -> store, Bucket.PART_BYTES))));
             world.runFor(3_000);
         }
         for (int node = 0; node < NODES; node++) {
             String name = "node" + node;
             BucketCatalog catalog = catalogs.get(node);
             if (tellsOfTurns)
-                catalog.turns().tellOthersBy(claim -> IntStream.range(0, NODES)
-                        .forEach(other -> nodes.get(other).start(() -> catalogs.get(other).turns().onClaim(name, claim))));
+                catalog.turns()
+                        .tellOthersBy(claim -> IntStream.range(0, NODES)
+                                .forEach(other -> nodes.get(other)
+                                        .start(() -> catalogs.get(other).turns().onClaim(name, claim))));
             if (node > 0)
                 nodes.get(node).start(() -> {
                     for (int i = 0; ; i++) catalog.update(append(new ShardId(name, i)));
                 });
         }
-        CompletableFuture<?> change = nodes.getFirst().run(() -> catalogs.getFirst().update(append(new ShardId("slow", 0))));
+        CompletableFuture<?> change =
+                nodes.getFirst().run(() -> catalogs.getFirst().update(append(new ShardId("slow", 0))));
         world.runUntil(change::isDone, 8_000);
         assertThat(change.isDone() && !change.isCompletedExceptionally()).isEqualTo(stored);
     }

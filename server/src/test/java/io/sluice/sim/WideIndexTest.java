@@ -1,6 +1,5 @@
 package io.sluice.sim;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.Layout;
@@ -8,6 +7,7 @@ import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;

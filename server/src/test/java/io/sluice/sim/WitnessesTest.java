@@ -234,10 +234,10 @@ final class WitnessesTest {
         // Told of the order, it would release the shard.
         nodes.remove(writer);
 
-
         long orderedAt = world.now();
         assign(successor, 1);
-        assertThat(world.runUntil(() -> successor.run().primaries.containsKey(SHARD), 10_000)).isTrue();
+        assertThat(world.runUntil(() -> successor.run().primaries.containsKey(SHARD), 10_000))
+                .isTrue();
         assertThat(world.now() - orderedAt).isBetween(8_000L, 9_000L);
     }
 

@@ -1,6 +1,5 @@
 package io.sluice.blob.s3;
 
-import javax.xml.stream.XMLInputFactory;
 import io.sluice.blob.BlobStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
+import javax.xml.stream.XMLInputFactory;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -36,9 +36,12 @@ public final class S3BlobStore implements BlobStore, Closeable {
     private static final Duration COMPLETE_TIMEOUT = Duration.ofMinutes(2);
 
     static {
-        // Otherwise the SDK searches every jar for a parser on each new thread that gets a 404, as a takeover's reads do.
+        // Otherwise the SDK searches every jar for a parser on each new thread that gets a 404, as a takeover's reads
+        // do.
         System.getProperties()
-                .putIfAbsent(XMLInputFactory.class.getName(), XMLInputFactory.newDefaultFactory().getClass().getName());
+                .putIfAbsent(
+                        XMLInputFactory.class.getName(),
+                        XMLInputFactory.newDefaultFactory().getClass().getName());
     }
 
     private final String bucket;

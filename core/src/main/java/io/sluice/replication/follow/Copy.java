@@ -1,12 +1,10 @@
 package io.sluice.replication.follow;
 
-import io.sluice.format.Keys;
-import io.sluice.load.ShardTurns;
-import java.util.function.Consumer;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Head;
+import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
 import io.sluice.format.Owner;
 import io.sluice.format.Pointer;
@@ -18,6 +16,7 @@ import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Changes;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
+import io.sluice.runtime.ShardTurns;
 import io.sluice.runtime.Trace;
 import io.sluice.shard.Crowding;
 import io.sluice.shard.Freshness;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,7 +77,13 @@ public final class Copy {
     private @Nullable CorruptDataException damage;
 
     /** @param closed the shard's last copy on this node, if this one takes its place */
-    Copy(NodeContext node, ShardId shard, SliceFetcher sliceFetcher, ShardTurns turns, Consumer<Copy> onNewTerm, @Nullable Copy closed) {
+    Copy(
+            NodeContext node,
+            ShardId shard,
+            SliceFetcher sliceFetcher,
+            ShardTurns turns,
+            Consumer<Copy> onNewTerm,
+            @Nullable Copy closed) {
         this.node = node;
         this.shard = shard;
         this.sliceFetcher = sliceFetcher;
@@ -419,7 +425,8 @@ public final class Copy {
             awaitTurn();
             if (!open) return;
             try {
-                current = new CheckpointLoader(node, shard, node.fibers().call(() -> node.host().open(shard)));
+                current = new CheckpointLoader(
+                        node, shard, node.fibers().call(() -> node.host().open(shard)));
             } finally {
                 turns.end(shard);
             }

@@ -1,9 +1,5 @@
 package io.sluice.replication.follow;
 
-import io.sluice.load.ShardTurns;
-import java.util.Collection;
-import java.util.SortedMap;
-import java.util.concurrent.ConcurrentHashMap;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Head;
@@ -16,22 +12,23 @@ import io.sluice.replication.message.CopyReport;
 import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Moment;
+import io.sluice.runtime.ShardTurns;
 import io.sluice.runtime.Signal;
 import io.sluice.schema.OneField;
 import io.sluice.schema.Records;
 import io.sluice.transport.Transport;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedSet;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -86,7 +83,8 @@ public final class Follower {
         this.sliceFetcher = new SliceFetcher(node);
         this.wake = new Signal(node.fibers());
         this.heads = new DecodedHeads(node.fibers());
-        this.firstLoads = new ShardTurns(node.fibers(), node.passes(), node.bucket().budget()::share);
+        this.firstLoads =
+                new ShardTurns(node.fibers(), node.passes(), node.bucket().budget()::share);
         this.headReader = new HeadReader(node, heads, this::learn, wake::raise);
         this.logWatch = new LogWatch(node, inOrder.values(), copies::get);
     }
@@ -153,12 +151,12 @@ public final class Follower {
         }
     }
 
-    
-
     /** Opens and closes copies to match. */
     public void keep(Collection<ShardId> shards) {
         Set<ShardId> kept = Set.copyOf(shards);
-        List.copyOf(inOrder.keySet()).stream().filter(shard -> !kept.contains(shard)).forEach(this::drop);
+        List.copyOf(inOrder.keySet()).stream()
+                .filter(shard -> !kept.contains(shard))
+                .forEach(this::drop);
         shards.forEach(this::add);
     }
 
@@ -195,7 +193,9 @@ public final class Follower {
     }
 
     public List<NodeStatus.CopyStatus> status() {
-        return inOrder.values().stream().filter(Copy::isOpen).map(Follower::statusOf)
+        return inOrder.values().stream()
+                .filter(Copy::isOpen)
+                .map(Follower::statusOf)
                 .toList();
     }
 
@@ -258,7 +258,7 @@ public final class Follower {
         fetchSlices(head, concerned);
         for (Copy copy : concerned) {
             Head.Entry entry = copy.entryIn(head);
-if (entry != null) copy.onEntry(head, entry);
+            if (entry != null) copy.onEntry(head, entry);
         }
         if (head.sealed()) lastSealed = head.writer();
         if (head.sealed()) onSealed.accept(head.writer());
@@ -269,14 +269,17 @@ if (entry != null) copy.onEntry(head, entry);
         List<SliceFetcher.Want> wants = new ArrayList<>();
         for (Copy copy : concerned) {
             Head.Entry entry = copy.entryIn(head);
-if (entry != null && copy.wantsSlice(entry.checkpoint()))
+            if (entry != null && copy.wantsSlice(entry.checkpoint()))
                 wants.add(new SliceFetcher.Want(copy, entry.checkpoint()));
         }
         sliceFetcher.fetch(wants);
     }
 
     private List<Copy> copiesIn(Head head) {
-        return head.entries().stream().map(entry -> copy(entry.shard())).filter(Objects::nonNull).toList();
+        return head.entries().stream()
+                .map(entry -> copy(entry.shard()))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private void scheduleReads() {

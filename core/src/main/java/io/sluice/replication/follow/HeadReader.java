@@ -1,6 +1,5 @@
 package io.sluice.replication.follow;
 
-import io.sluice.cluster.Layout;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
@@ -90,13 +89,13 @@ final class HeadReader {
         // Each copy that opens comes here, so those that have asked in vain keep a pace of their own.
         boolean roundIsDue = node.now() >= nextRoundAt;
         if (roundIsDue) nextRoundAt = node.now() + ROUND_MILLIS;
-        List<Copy> again = ownerless.stream().limit(roundIsDue ? MISSES_PER_ROUND : 0).toList();
-        
+        List<Copy> again =
+                ownerless.stream().limit(roundIsDue ? MISSES_PER_ROUND : 0).toList();
+
         if (node.passes().areMany(unasked(copies).size()))
             node.fibers().waitFor(node.fibers().run(() -> findOwnersBySample(copies)), SAMPLING_MILLIS);
         Stream.concat(unasked(copies).stream(), again.stream()).toList().forEach(this::findOwner);
     }
-
 
     private List<Copy> unasked(List<Copy> copies) {
         return copies.stream()

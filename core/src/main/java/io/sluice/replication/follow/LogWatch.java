@@ -1,9 +1,5 @@
 package io.sluice.replication.follow;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
-import java.util.LinkedHashSet;
-import java.util.Collection;
 import io.sluice.format.Keys;
 import io.sluice.format.Owner;
 import io.sluice.id.ShardId;
@@ -14,15 +10,18 @@ import io.sluice.runtime.Moment;
 import io.sluice.runtime.Signal;
 import io.sluice.schema.Records;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells this node's copies which writes their writers have acknowledged. It asks each writer, which costs no request to the store, and
@@ -81,7 +80,8 @@ final class LogWatch {
             } else {
                 boolean all = node.now() >= allDueAt;
                 if (all) allDueAt = node.now() + askEveryMillis();
-                byWriter(all ? copies : inNewTerms).forEach((writer, group) -> node.fibers().start(() -> watch(writer, group, all)));
+                byWriter(all ? copies : inNewTerms)
+                        .forEach((writer, group) -> node.fibers().start(() -> watch(writer, group, all)));
             }
             inNewTerms.clear();
             node.fibers().sleep(MIN_GAP_MILLIS);
@@ -96,12 +96,12 @@ final class LogWatch {
     private static SortedMap<String, List<Copy>> byWriter(Collection<Copy> some) {
         SortedMap<String, List<Copy>> byWriter = new TreeMap<>();
         for (Copy copy : some) {
-                Owner.LogRange unread = copy.unseen().unread();
-                if (copy.isOpen() && unread != null)
-                    byWriter.computeIfAbsent(unread.writer(), _ -> new ArrayList<>())
-                            .add(copy);
-            }
-            return byWriter;
+            Owner.LogRange unread = copy.unseen().unread();
+            if (copy.isOpen() && unread != null)
+                byWriter.computeIfAbsent(unread.writer(), _ -> new ArrayList<>())
+                        .add(copy);
+        }
+        return byWriter;
     }
 
     private void readLeadersLog(String writer, List<Copy> group) {

@@ -1,8 +1,8 @@
 package io.sluice.replication.message;
 
-import io.sluice.schema.PlusOne;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
+import io.sluice.schema.PlusOne;
 import io.sluice.schema.Tag;
 import io.sluice.shard.LeaderProof;
 import java.util.List;
@@ -32,7 +32,11 @@ public record Acknowledged(long slots, List<Shard> shards) {
      * @param leader if the shard follows another region
      */
     public record Shard(
-            ShardId shard, CheckpointId published, @PlusOne long maxSeqNo, long ageMillis, long refreshMillis,
+            ShardId shard,
+            CheckpointId published,
+            @PlusOne long maxSeqNo,
+            long ageMillis,
+            long refreshMillis,
             @Tag(6) @Nullable LeaderProof leader) {
         public Shard with(@Nullable LeaderProof proof) {
             return new Shard(shard, published, maxSeqNo, ageMillis, refreshMillis, proof);

@@ -1,12 +1,12 @@
 package io.sluice.replication.publish;
 
-import java.util.Collection;
 import io.sluice.format.Head;
 import io.sluice.format.Manifest;
 import io.sluice.replication.message.CopyReport;
 import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Moment;
+import java.util.Collection;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -36,13 +36,20 @@ final class Hints {
     }
 
     /** Only for a head that is known to be stored. */
-    void announceHead(Head head, Head changes, Collection<PrimaryTerm> changed, List<Manifest> manifests, Moment sentAt) {
-        // The write proves every copy on this node, which spares it a read. With many that is worth a pass only now and then.
+    void announceHead(
+            Head head, Head changes, Collection<PrimaryTerm> changed, List<Manifest> manifests, Moment sentAt) {
+        // The write proves every copy on this node, which spares it a read. With many that is worth a pass only now and
+        // then.
         if (node.now() >= provesAllAt) {
-            provesAllAt = node.now() + (node.passes().areMany(writer.shardCount()) ? Messages.heartbeatMillis(head, node.passes()) : 0);
+            provesAllAt = node.now()
+                    + (node.passes().areMany(writer.shardCount()) ? Messages.heartbeatMillis(head, node.passes()) : 0);
             local.onPublished(head, manifests, sentAt, writer.acknowledged(List.of()));
         } else if (!changed.isEmpty()) {
-            local.onPublished(changes, manifests, sentAt, writer.acknowledged(changed.stream().map(PrimaryTerm::shard).toList()));
+            local.onPublished(
+                    changes,
+                    manifests,
+                    sentAt,
+                    writer.acknowledged(changed.stream().map(PrimaryTerm::shard).toList()));
         }
         send(changes.encode(), changed);
     }

@@ -410,7 +410,7 @@ public final class PrimaryTerm {
     void review() {
         Layout layout = node.cluster().layout();
         Layout.Assignment assignment = layout.shards().get(shard);
-        
+
         if (assignment != null) {
             trackedCopies.assign(
                     assignment.copies(), name -> name.equals(node.name()) || layout.isAlive(name), node.now());

@@ -1,14 +1,10 @@
 package io.sluice.replication.publish;
 
-import java.util.stream.Collectors;
-import java.util.Collection;
-import java.util.Set;
-import io.sluice.cluster.ChangedShards;
 import io.sluice.blob.Hedging;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
+import io.sluice.cluster.ChangedShards;
 import io.sluice.cluster.Layout;
-import io.sluice.cluster.LayoutVersion;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
@@ -23,15 +19,18 @@ import io.sluice.runtime.Moment;
 import io.sluice.runtime.Signal;
 import io.sluice.runtime.Trace;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /**
  * The one fiber that writes a writer's head. Each round names the checkpoints that have been stored since the last, on
@@ -163,7 +162,8 @@ final class Publisher {
         Set<ShardId> moved = all ? Set.of() : Set.copyOf(ChangedShards.between(reviewedLayout, layout));
         withNews.values().removeIf(primaryTerm -> !primaryTerm.equals(writer.primaryTerm(primaryTerm.shard())));
         for (PrimaryTerm primaryTerm : writer.primaryTerms()) {
-            if (!all && !primaryTerm.awaitsHead() && (moved.isEmpty() || !moved.contains(primaryTerm.shard()))) continue;
+            if (!all && !primaryTerm.awaitsHead() && (moved.isEmpty() || !moved.contains(primaryTerm.shard())))
+                continue;
             primaryTerm.review();
             if (primaryTerm.hasNews()) withNews.put(primaryTerm.shard(), primaryTerm);
         }
@@ -196,13 +196,13 @@ final class Publisher {
         List<Head.Forfeit> forfeits = takeForfeits();
         List<Head.Unarchived> unarchived = unarchived();
         forgottenTerms.clear();
-        Head next = head().next(logStart(), entries, forfeits)
-                .keeping(unarchived)
-                .testifying(receipts.propose());
+        Head next =
+                head().next(logStart(), entries, forfeits).keeping(unarchived).testifying(receipts.propose());
         long packsNamed = writer.packer().firstUnstagedPack();
         Head changed = next.only(List.copyOf(proposed.values()));
         if (proposed.keySet().stream()
-                .anyMatch(primaryTerm -> primaryTerm.checkpoints().hasUnpublished())) hints.announcePacks(changed, proposed.keySet());
+                .anyMatch(primaryTerm -> primaryTerm.checkpoints().hasUnpublished()))
+            hints.announcePacks(changed, proposed.keySet());
         byte[] bytes = node.passes().areMany(entries.size()) ? node.fibers().call(next::encode) : next.encode();
         Moment sentAt = Moment.now(node.fibers());
         if (!(headRequests.write(Keys.head(writer.id()), bytes, head.unchanged())
@@ -225,7 +225,8 @@ final class Publisher {
     private List<Head.Entry> entriesWith(Collection<Head.Entry> fresh) {
         Set<ShardId> replaced = fresh.stream().map(Head.Entry::shard).collect(Collectors.toSet());
         List<Head.Entry> entries = new ArrayList<>(head().entries());
-        entries.removeIf(old -> replaced.contains(old.shard()) || old.term() <= forgottenTerms.getOrDefault(old.shard(), 0L));
+        entries.removeIf(
+                old -> replaced.contains(old.shard()) || old.term() <= forgottenTerms.getOrDefault(old.shard(), 0L));
         entries.addAll(fresh);
         return entries;
     }

@@ -1,6 +1,5 @@
 package io.sluice.replication.publish;
 
-import java.util.stream.Stream;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
@@ -27,12 +26,13 @@ import io.sluice.shard.Primary;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +61,7 @@ public final class Writer {
     private final Publisher publisher;
     private final WriterCleanup cleanup;
     private final ChapterRoom chapterRoom;
-    private final SortedMap<ShardId, PrimaryTerm> primaryTerms = new TreeMap<>();
+    private final NavigableMap<ShardId, PrimaryTerm> primaryTerms = new TreeMap<>();
     private final AtomicLong unarchivedBytes = new AtomicLong();
     private volatile boolean running = true;
     private long fencedManifests;
@@ -229,7 +229,8 @@ public final class Writer {
         String full = log.lastingRefusal();
         return full != null
                 ? full
-                : primaryTerms().stream().map(PrimaryTerm::publishingRefusal)
+                : primaryTerms().stream()
+                        .map(PrimaryTerm::publishingRefusal)
                         .filter(Objects::nonNull)
                         .findFirst()
                         .orElse(null);
@@ -244,9 +245,9 @@ public final class Writer {
         Stream<PrimaryTerm> asked = shards.isEmpty()
                 ? primaryTerms().stream()
                 : shards.stream().map(primaryTerms::get).filter(Objects::nonNull);
-        return new Acknowledged(slots, asked.map(PrimaryTerm::acknowledged)
-                        .filter(Objects::nonNull)
-                        .toList());
+        return new Acknowledged(
+                slots,
+                asked.map(PrimaryTerm::acknowledged).filter(Objects::nonNull).toList());
     }
 
     public WriterFigures figures() {
@@ -256,7 +257,9 @@ public final class Writer {
                 0,
                 log.unpublishedBytes(),
                 cleanup.backlog(),
-                primaryTerms().stream().mapToLong(primaryTerm -> primaryTerm.checkpoints().retention().heldCheckpoints())
+                primaryTerms().stream()
+                        .mapToLong(primaryTerm ->
+                                primaryTerm.checkpoints().retention().heldCheckpoints())
                         .max()
                         .orElse(0));
     }

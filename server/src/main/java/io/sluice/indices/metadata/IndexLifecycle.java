@@ -35,9 +35,7 @@ import java.util.function.UnaryOperator;
 
 /** Creates indices, on request or on a first write, and waits until they can be used. */
 public final class IndexLifecycle implements IndexCreator {
-    /** One node holds the primaries of a group of about four, and a small one takes 75 KB before it is written to. */
-    private static final int MAX_SHARDS_PER_NODE = Math.clamp(Runtime.getRuntime().maxMemory() / (800 << 10), 1_000, 3_000);
-
+    private static final int MAX_SHARDS_PER_NODE = 1000;
     private static final int MAX_AUTO_CREATIONS = 64;
 
     private final SecureRandom random = new SecureRandom();

@@ -1,11 +1,11 @@
 package io.sluice.write.primary;
 
-import java.util.List;
 import io.sluice.load.Passes;
 import io.sluice.memory.Account;
 import io.sluice.memory.MemoryLedger;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToIntFunction;
@@ -49,7 +49,8 @@ final class PrimaryMemory {
     }
 
     private static boolean counts(ShardDocuments shard) {
-        return shard.unflushedBytes() + shard.amendedBytes() + shard.pace().fedBytes() > 0 || shard.pace().deciders() > 1;
+        return shard.unflushedBytes() + shard.amendedBytes() + shard.pace().fedBytes() > 0
+                || shard.pace().deciders() > 1;
     }
 
     private void updateAccounts() {

@@ -1,9 +1,7 @@
-package io.sluice.load;
+package io.sluice.runtime;
 
-import java.util.function.DoubleSupplier;
 import io.sluice.id.ShardId;
-import io.sluice.runtime.Fibers;
-import io.sluice.runtime.Signal;
+import io.sluice.load.Passes;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,6 +11,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +24,6 @@ public final class ShardTurns {
 
     /** So few leave the processors to those that are awaited. They are also the first to go, before anybody has asked. */
     private static final int MOST_BESIDE_AWAITED = 24;
-
-    
 
     /** So many need not wait for the share, as other urgent requests do not. */
     private static final double BURST = 400;
@@ -141,10 +138,12 @@ public final class ShardTurns {
     private @Nullable ShardId next(double credit) {
         if (waiting.isEmpty()) return null;
         for (ShardId shard : awaited) {
-            if (waiting.containsKey(shard)) return awaitedUnderWay.size() < Math.max(room, MOST_BESIDE_AWAITED * 2) ? shard : null;
+            if (waiting.containsKey(shard))
+                return awaitedUnderWay.size() < Math.max(room, MOST_BESIDE_AWAITED * 2) ? shard : null;
         }
         int others = begunAt.size() - awaitedUnderWay.size();
-        boolean hasRoom = others < passes.shardsWorth(awaitedUnderWay.isEmpty() ? room : Math.min(room, MOST_BESIDE_AWAITED));
+        boolean hasRoom =
+                others < passes.shardsWorth(awaitedUnderWay.isEmpty() ? room : Math.min(room, MOST_BESIDE_AWAITED));
         return hasRoom && credit >= 1 ? waiting.firstEntry().getKey() : null;
     }
 }
