@@ -3,11 +3,12 @@ package io.sluice.membership;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutVersion;
 import io.sluice.cluster.Registration;
-import io.sluice.cluster.plan.Planner;
 import io.sluice.format.Roll;
 import io.sluice.runtime.Signal;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,9 @@ final class LeaderState implements Poller.Caller {
     private final ControllerLease controllerLease;
     private final Successors successors;
     private final Signal news;
+    /** Those that answered while a plan was being made. */
+    private final Set<PeerContact> unfed = new LinkedHashSet<>();
+
     private @Nullable PlannerDriver plannerDriver;
     private boolean strays = true;
     private boolean failed;
@@ -80,17 +84,19 @@ final class LeaderState implements Poller.Caller {
 
     /** Null until it has published a layout. */
     @Nullable
-    Planner planner() {
-        return plannerDriver == null || plannerDriver.planner().layout().epoch() != epoch
-                ? null
-                : plannerDriver.planner();
+    PlannerDriver plannerDriver() {
+        return plannerDriver == null || plannerDriver.layout().epoch() != epoch ? null : plannerDriver;
     }
 
     void publish() {
-        if (plannerDriver != null && isInOffice()) {
-            plannerDriver.publish(this::drop);
+        PlannerDriver driver = plannerDriver;
+        if (driver != null && !driver.isPlanning() && isInOffice()) {
+            driver.publish(this::drop);
+            if (!unfed.isEmpty()) news.raise();
+            unfed.forEach(contact -> feed(driver, contact));
+            unfed.clear();
             // Its own node confirms changes of the catalog, and so must know of every node that it vouches for.
-            followerState.accept(ordersSince(plannerDriver, LayoutVersion.of(followerState.layout())));
+            if (isInOffice()) followerState.accept(ordersSince(driver, LayoutVersion.of(followerState.layout())));
         }
         roll.flush();
     }
@@ -156,8 +162,10 @@ final class LeaderState implements Poller.Caller {
         }
         if (followerState.wasCanvassedLately()) successors.onCalled();
         successors.review(followerState.isLeaving(), !roll.stored().office().rivalled(), roll.failingMillis());
-        publish();
-        if (plannerDriver != null) forgetUnlisted(plannerDriver.planner().layout());
+        if (plannerDriver != null && plannerDriver.plansOnWorker())
+            node.fibers().start(() -> safely(this::publish));
+        else publish();
+        if (plannerDriver != null && !plannerDriver.isPlanning()) forgetUnlisted(plannerDriver.layout());
         if (!vouched && controllerLease.mayVouch()) poller.probeAFew();
     }
 
@@ -210,6 +218,10 @@ final class LeaderState implements Poller.Caller {
     }
 
     private boolean feed(PlannerDriver target, PeerContact contact) {
+        if (target.isPlanning()) {
+            unfed.add(contact);
+            return false;
+        }
         HeartbeatResponse response = contact.obeying(epoch);
         return response != null && !contact.gone && roll.entries.hasStored(response.process()) && target.feed(response);
     }
@@ -230,11 +242,11 @@ final class LeaderState implements Poller.Caller {
         HeartbeatResponse known = contact.obeying(epoch);
         long number = contact.response == null ? 0 : contact.response.number();
         boolean member = known != null && isInOffice() && roll.entries.hasStored(known.process());
-        Planner planner = planner();
-        if (plannerDriver == null || planner == null || known == null || !member)
+        PlannerDriver driver = plannerDriver();
+        if (driver == null || known == null || !member)
             return new Heartbeat(epoch, contact.rank, number, null, false, 0, List.of());
         Roll.Entry entry = Objects.requireNonNull(roll.entries.get(contact.name));
-        boolean listed = planner.layout().nodes().containsKey(contact.name);
+        boolean listed = driver.layout().nodes().containsKey(contact.name);
         return new Heartbeat(
                 epoch,
                 contact.rank,
@@ -243,12 +255,12 @@ final class LeaderState implements Poller.Caller {
                         ? new Heartbeat.Vouch(
                                 entry.contested(),
                                 strays,
-                                planner.layout().version(),
+                                driver.layout().version(),
                                 roll.stored().office().level())
                         : null,
                 successors.isInvited(contact),
-                planner.requestShare(contact.name, poller.now()),
-                ordersSince(plannerDriver, known.layout()));
+                driver.requestShare(contact.name),
+                ordersSince(driver, known.layout()));
     }
 
     @Override

@@ -40,7 +40,7 @@ final class OrderService {
         node.serve(
                 MemberContext.ORDER_BASE,
                 (_, _) ->
-                        Records.toBytes(LayoutVersion.of(plannerOf(office.get()).layout())));
+                        Records.toBytes(LayoutVersion.of(driverOf(office.get()).layout())));
         node.serve(MemberContext.ORDER, (_, request) -> carryOut(Records.fromBytes(request, OrderRequest.class)));
     }
 
@@ -85,7 +85,7 @@ final class OrderService {
         LayoutVersion base = request.base();
         OperatorOrder order = request.order();
         LeaderState term = office.get();
-        Planner planner = plannerOf(term);
+        Planner planner = driverOf(term).awaitPlanner();
         Layout layout = planner.layout();
         if (base.epoch() != layout.epoch()
                 || order.subjects().stream()
@@ -116,9 +116,9 @@ final class OrderService {
         roll.setLevel(level);
     }
 
-    private Planner plannerOf(LeaderState term) {
-        Planner planner = term.planner();
-        if (planner == null) throw noController("[" + node.name() + "] is still taking office");
-        return planner;
+    private PlannerDriver driverOf(LeaderState term) {
+        PlannerDriver driver = term.plannerDriver();
+        if (driver == null) throw noController("[" + node.name() + "] is still taking office");
+        return driver;
     }
 }

@@ -1,6 +1,5 @@
 package io.sluice.membership;
 
-import io.sluice.load.Passes;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutDelta;
 import io.sluice.cluster.LayoutHistory;
@@ -10,10 +9,15 @@ import io.sluice.cluster.StoredOrders;
 import io.sluice.cluster.plan.Planner;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Roll;
+import io.sluice.id.ShardId;
+import io.sluice.load.Passes;
 import io.sluice.runtime.Fibers;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -21,7 +25,10 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A controller's {@link Planner}: finds the layout to continue from, tells it what happens and sends out what it decides. */
+/**
+ * A controller's {@link Planner}: finds the layout to continue from, tells it what happens and sends out what it decides. A plan for
+ * thousands of shards can take a cold process seconds, which the nodes would take for the controller's death. So a worker makes those.
+ */
 final class PlannerDriver {
     /** How long a new controller waits for nodes that may have a newer layout: until each has had a second probe. */
     private static final long GATHER_MILLIS = MembershipTimes.LONGEST_PROBE_GAP + MembershipTimes.PROBE_EVERY;
@@ -37,6 +44,11 @@ final class PlannerDriver {
     /** The processes that the planner takes to be alive. */
     private final Map<String, Long> present = new HashMap<>();
 
+    private final List<String> goneWhilePlanning = new ArrayList<>();
+
+    private Layout layout;
+    private CompletableFuture<Boolean> planned = CompletableFuture.completedFuture(true);
+    private int shardCount;
     private long fedVersion = -1;
     private long feedsAt;
 
@@ -53,6 +65,8 @@ final class PlannerDriver {
                 settings.storeRps(),
                 settings.replaceAfter(),
                 poller.now());
+        this.layout = planner.layout();
+        this.shardCount = node.memberHost().shards().size();
         Map<String, Roll.Entry> before =
                 victory.before().processes().stream().collect(Collectors.toMap(Roll.Entry::name, entry -> entry));
         for (Layout.Member member : previous.nodes().values()) {
@@ -112,8 +126,29 @@ final class PlannerDriver {
         }
     }
 
-    Planner planner() {
+    /** Waits for a plan that is being made. It is the caller's until that next waits. */
+    Planner awaitPlanner() {
+        while (isPlanning()) node.fibers().waitFor(planned, Fibers.FOREVER);
         return planner;
+    }
+
+    /** Whether {@link #publish} waits for a worker. */
+    boolean plansOnWorker() {
+        return Passes.USUAL.areMany(shardCount);
+    }
+
+    /** Meanwhile it can neither be fed nor publish. */
+    boolean isPlanning() {
+        return !planned.isDone();
+    }
+
+    Layout layout() {
+        return layout;
+    }
+
+    /** Zero leaves the node's share as it is. */
+    double requestShare(String name) {
+        return isPlanning() ? 0 : planner.requestShare(name, poller.now());
     }
 
     LayoutHistory history() {
@@ -134,23 +169,28 @@ final class PlannerDriver {
 
     void onGone(String name) {
         present.remove(name);
-        planner.onGone(name, poller.now());
+        if (isPlanning()) goneWhilePlanning.add(name);
+        else planner.onGone(name, poller.now());
     }
 
     /** {@code onGivenUp} is told of each node that leaves the layout, before any probe carries that. */
     void publish(Consumer<String> onGivenUp) {
+        boolean onWorker = plansOnWorker();
         if (node.memberHost().catalogVersion() != fedVersion && node.now() >= feedsAt) {
-            feedsAt = node.now() + Passes.USUAL.urgentGapMillis(planner.layout().shards().size());
+            feedsAt = node.now() + Passes.USUAL.urgentGapMillis(shardCount);
             fedVersion = node.memberHost().catalogVersion();
-            planner.onCatalog(node.memberHost().shards());
+            Map<ShardId, Integer> shards = node.memberHost().shards();
+            shardCount = shards.size();
+            planner.onCatalog(shards);
             planner.onLenders(node.memberHost().lenders());
         }
-        Layout before = planner.layout();
-        LayoutDelta delta = planner.plan(poller.now());
-        if (delta != null) roll.setOrders(StoredOrders.of(planner.layout()));
+        Layout before = layout;
+        LayoutDelta delta = onWorker ? planOnWorker() : planner.plan(poller.now());
+        layout = planner.layout();
+        if (delta != null) roll.setOrders(StoredOrders.of(layout));
         if (roll.hasStoredOrders()) planner.onOrdersStored();
         if (delta == null) return;
-        history.add(delta, planner.layout());
+        history.add(delta, layout);
         delta.nodes().forEach((name, change) -> {
             if (change.isEmpty()) onGivenUp.accept(name);
         });
@@ -161,5 +201,19 @@ final class PlannerDriver {
                 .filter(contact -> contact != null && contact.answering)
                 .forEach(poller::probeNow);
         poller.probeAFew();
+    }
+
+    private @Nullable LayoutDelta planOnWorker() {
+        long now = poller.now();
+        planned = new CompletableFuture<>();
+        try {
+            return node.fibers()
+                    .call(() -> Optional.ofNullable(planner.plan(now)))
+                    .orElse(null);
+        } finally {
+            planned.complete(true);
+            goneWhilePlanning.forEach(name -> planner.onGone(name, poller.now()));
+            goneWhilePlanning.clear();
+        }
     }
 }

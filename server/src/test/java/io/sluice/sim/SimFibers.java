@@ -56,7 +56,7 @@ public final class SimFibers implements Fibers {
         wallOffset += millis;
     }
 
-    void setSlowWorkRate(double rate) {
+    public void setSlowWorkRate(double rate) {
         slowWorkRate = rate;
     }
 

@@ -298,6 +298,28 @@ final class ElectionTest {
                 () -> !from.equals(cluster.layout().shards().get(shard).primary()));
     }
 
+    @Test
+    void aControllerStaysInOfficeWhileItsPlansForManyShardsAreSlow() {
+        cluster = new ElectedCluster(new Shape(5, 210, 10, 3_000, 10), 1);
+        promises = new MembershipPromises(cluster);
+        cluster.settled();
+        long epoch = epoch();
+        cluster.nodes().stream()
+                .filter(node -> node.member.isController())
+                .forEach(node -> node.sized.fibers.setSlowWorkRate(1));
+        ElectedNode lost = bystander();
+        cluster.kill(lost);
+        String drained = bystander().name();
+
+        assertThat(order(new OperatorOrder.Drain(drained, true))).isCompleted();
+        cluster.await(
+                "the layout has both changes",
+                10_000,
+                () -> !cluster.layout().nodes().get(lost.name()).alive()
+                        && cluster.layout().nodes().get(drained).draining());
+        assertThat(epoch()).isEqualTo(epoch);
+    }
+
     /** A known issue: nothing shows that the earlier processes have ended, so their leases are waited out. */
     @Test
     void nodesThatHaveAllRebootedWaitLongForTheirNames() {
