@@ -56,7 +56,7 @@ A client opens a connection for each search that waits. On one node, the first t
 
 `SurgeDrill` now opens 3,000 connections to a port that refuses everything, once a node has had 5,000 searches. We first counted the searches that it had answered. The backlog then showed only on a writer, which had never been drilled. The drill has no TLS, whose handshakes would make a real storm dearer.
 
-**We took that for the whole cause, and it was not.** With every node drilled, one run was in good time from its second second, and then late from its 11th to its 19th. The other was late for its first eight. The four nodes whose threads we printed had no full network thread as that began. The host was short of cores at times, by 1.6% in all, and we did not find what began those spells or kept them going. The next step is to log each node's connections and rounds, and the generator's pools, during one.
+**We took that for the whole cause, and it was not.** With every node drilled, one run was in good time from its second second, and then late from its 11th to its 19th. The other was late for its first eight. The four nodes whose threads we printed had no full network thread as that began. The host was short of cores at times, by 1.6% in all, and we did not find what began those spells or kept them going. [We since have](late-spells.md).
 
 ## What went wrong on the way
 
@@ -112,7 +112,7 @@ Old and new rules were then run on the same simulated hosts, once each: `LoadRep
 | 1,600; 16 | 82%, 1,294 ms | **76%**, 449 ms |
 | 6,400; none | Not finished in our 200 s | 29%, 481 ms |
 
-So starved replicas make the old rules refuse too, and the new rule gives up a few more searches there for a third of the p99. That suggests that the hosts caused most of the loss on machines, but does not prove it.
+So starved replicas make the old rules refuse too, and the new rule gives up a few more searches there for a third of the p99. That suggests that the hosts caused most of the loss on machines, and [their samples say the same](slowest-group.md).
 Its goodput also falls as the load rises, from 2,180 a second to 1,830.
 
 ## Still open
