@@ -40,8 +40,16 @@ The third change took the mean whole-catalog p99 of a lost zone from 153 to 124 
 
 In the first three seconds of that simulation, 52% were answered. Trusting a node's level only up to twice the other copies' wait gave 45%, a longer standing queue 51%, and more eager declines 48%.
 
+## Past the roofline
+
+Only fewer shards let that group do more. The planner counted processors and not what hosts withhold, and left a group alone while one of its nodes was aside. So it never saw this group as heavy.
+
+A node now reports its processors less its machine's *steal* time, once that is over a quarter. The same figure says whether a feed fills a writer. A group with a slow node may give shards away, though it takes none. By the table above, that group has 9 processors for replicas and not 12.
+
+**This is tested only in the planner's own simulation.** We cannot make a host withhold time. A move also waits for a minute and its copying time, so it does nothing for a short test or a passing neighbour.
+
 ## What stands in the way
 
-- The planner counts processors, and not what hosts withhold. It also leaves a group alone while one of its nodes is aside. So it would not move a shard out of such a group, which is the only way past the roofline.
+- Rivals inside the machine are not counted as withheld time.
 - 300 simulated nodes still refuse a fifth of whole-catalog searches in the six seconds after a zone's loss. The slowest pair is at 100% throughout, with a takeover to do, and ends about a second of work short.
 - An entrance hears of a full group only when a search that it let in has ended. So a sudden sevenfold surge on those noisy hosts has a p99 of 4 s in its first three seconds.

@@ -36,6 +36,7 @@ public final class LoadMeter {
     private final Quoted costly;
     private final ShardMeter shards;
     private Duty duty = Duty.NONE;
+    private double givenProcessors;
     private double owedNanos;
     private long workedNanos;
     private double shardsPerWideCall = 5;
@@ -52,7 +53,8 @@ public final class LoadMeter {
         this.sampledAtNanos = settledAtNanos;
         this.cheap = new Quoted(settledAtNanos);
         this.costly = new Quoted(settledAtNanos);
-        this.shards = new ShardMeter(processors, settledAtNanos);
+        this.shards = new ShardMeter(settledAtNanos);
+        this.givenProcessors = processors;
     }
 
     /** For a search that has just come. */
@@ -112,6 +114,11 @@ public final class LoadMeter {
         shards.onSearched(shard, cpuNanos);
     }
 
+    /** Of its processors' time, what its host gives to others. The planner then counts only the rest. */
+    public synchronized void setWithheldShare(double share) {
+        givenProcessors = processors * (1 - share);
+    }
+
     public synchronized void setDuty(Duty next) {
         settle(nanos.getAsLong());
         duty = next;
@@ -125,7 +132,11 @@ public final class LoadMeter {
      */
     public synchronized NodeLoad report(
             boolean warm, List<ShardId> coldCopies, Map<ShardId, Long> seqNos, Supplier<IndexingTotals> indexing) {
-        return new NodeLoad(warm, coldCopies, processors, shards.costs(seqNos, indexing, nanos.getAsLong()));
+        return new NodeLoad(
+                warm,
+                coldCopies,
+                (int) Math.max(1, Math.round(givenProcessors)),
+                shards.costs(seqNos, indexing, givenProcessors, nanos.getAsLong()));
     }
 
     private void settle(long now) {

@@ -9,6 +9,7 @@ import java.util.Map;
  *
  * @param warm whether its process has warmed up since its start
  * @param coldCopies those for which it wants no searches yet
+ * @param processors less those that its host withholds
  * @param costs of the copies that cost anything
  */
 public record NodeLoad(boolean warm, List<ShardId> coldCopies, int processors, Map<ShardId, ShardCost> costs) {

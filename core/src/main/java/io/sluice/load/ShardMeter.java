@@ -18,15 +18,13 @@ final class ShardMeter {
     /** Of the processors. A writer at its limit still waits now and then, for the log or for a shard's turn. */
     private static final double NEARLY_FULL = 0.7;
 
-    private final int processors;
     private final Map<ShardId, Long> searchNanos = new ConcurrentHashMap<>();
     private Map<ShardId, Long> seqNosAtStart = Map.of();
     private Map<ShardId, ShardCost> costs = Map.of();
     private IndexingTotals indexedAtStart = IndexingTotals.NONE;
     private long startNanos;
 
-    ShardMeter(int processors, long now) {
-        this.processors = processors;
+    ShardMeter(long now) {
         this.startNanos = now;
     }
 
@@ -36,7 +34,8 @@ final class ShardMeter {
     }
 
     /** Those of the last whole window. For one thread, which gives the newest operation of each copy that has caught up. */
-    Map<ShardId, ShardCost> costs(Map<ShardId, Long> seqNos, Supplier<IndexingTotals> indexing, long now) {
+    Map<ShardId, ShardCost> costs(
+            Map<ShardId, Long> seqNos, Supplier<IndexingTotals> indexing, double processors, long now) {
         long elapsed = now - startNanos;
         if (elapsed < WINDOW_NANOS) return costs;
         Map<ShardId, Long> searched = new HashMap<>();

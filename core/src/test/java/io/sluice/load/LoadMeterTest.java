@@ -101,6 +101,18 @@ class LoadMeterTest {
         assertThat(costAfterAWindow(shard, 110_000_000, 5 * busy / 2)).isEqualTo(new ShardCost(0, 0, 2_000_000, false));
     }
 
+    @Test
+    void processorsThatItsHostWithholdsDoNotCount() {
+        ShardId shard = new ShardId("a", 0);
+        meter.setWithheldShare(0.5);
+        costAfterAWindow(shard, 0, 0);
+
+        assertThat(costAfterAWindow(shard, 10_000_000, 5_000 * MILLI)).isEqualTo(new ShardCost(0, 0, 2_000_000, true));
+        assertThat(meter.report(true, List.of(), Map.of(), () -> IndexingTotals.NONE)
+                        .processors())
+                .isOne();
+    }
+
     private @Nullable ShardCost costAfterAWindow(ShardId shard, long indexedBytes, long cpuNanos) {
         now += 5_000 * MILLI;
         IndexingTotals totals = new IndexingTotals(Map.of(shard, indexedBytes), cpuNanos);

@@ -30,6 +30,7 @@ final class LoadWatch {
     private final LoadMeter meter;
     private final Primaries writes;
     private final Duties duties = new Duties();
+    private final WithheldTime withheld = WithheldTime.ofThisMachine();
 
     LoadWatch(
             Clock clock,
@@ -57,6 +58,7 @@ final class LoadWatch {
                 warmth.isOnlyWarmingUp(copies)
                         ? Duty.WARMING_UP
                         : duties.duty(primaries.stream().anyMatch(this::isShorthanded), now));
+        meter.setWithheldShare(withheld.share(now));
         Map<ShardId, Long> seqNos = new HashMap<>();
         for (CopyStatus status : copies) {
             Copy copy = replication.copy(status.shard());

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,13 +58,13 @@ final class Balancer {
         movedAtMillis.values().removeIf(at -> nowMillis - at >= REST_MILLIS);
         relievedAtMillis.values().removeIf(at -> nowMillis - at >= REST_MILLIS);
         // A node that has just started makes every search look costly.
-        List<Group> steady = state.groups.all().stream()
-                .filter(group -> group.members.stream().allMatch(node -> node.isFit() && node.isWarm()))
-                .toList();
-        List<Group> heavy = steady.stream()
-                .filter(group -> weights.weight(group) > TOO_HEAVY)
-                .sorted(Comparator.comparingDouble(group -> -weights.weight(group)))
-                .toList();
+        List<Group> steady = groupsOf(node -> node.isFit() && node.isWarm());
+        // A slow node may be why its group is heavy.
+        List<Group> heavy =
+                groupsOf(node -> (node.isFit() || (node.slow && node.isPresent())) && node.isWarm()).stream()
+                        .filter(group -> weights.weight(group) > TOO_HEAVY)
+                        .sorted(Comparator.comparingDouble(group -> -weights.weight(group)))
+                        .toList();
         spells.keySet().retainAll(Set.copyOf(heavy));
         double searches = weights.mean(Burden.SEARCHES);
         spells.entrySet()
@@ -79,6 +80,12 @@ final class Balancer {
                 relieve(group, steady, weights, heavyMillis, nowMillis);
         }
         returnLoans(steady, weights, nowMillis);
+    }
+
+    private List<Group> groupsOf(Predicate<NodeState> each) {
+        return state.groups.all().stream()
+                .filter(group -> group.members.stream().allMatch(each))
+                .toList();
     }
 
     private void relieve(Group group, List<Group> steady, GroupWeights weights, long heavyMillis, long nowMillis) {

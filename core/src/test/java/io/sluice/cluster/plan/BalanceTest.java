@@ -98,6 +98,19 @@ class BalanceTest {
     }
 
     @Test
+    void aGroupOnStarvedHostsGivesUpShardsThoughOneOfItsNodesIsAside() {
+        cluster = start(48, 64);
+        List<String> nodes = copiesOf(new ShardId("a", 0));
+        int before = firstGroup().size();
+        nodes.subList(1, 3).forEach(name -> cluster.change(name, node -> node.processors = 1));
+        cluster.setSlow(nodes.get(1), true);
+
+        cluster.run(ofMinutes(5));
+
+        assertThat(cluster.primariesOn(nodes.getFirst())).hasSizeBetween(3, before - 1);
+    }
+
+    @Test
     void aBurstShorterThanTheCopyingMovesNothing() {
         cluster.layout().shards().keySet().forEach(shard -> cluster.setTraits(shard, new Traits(100 * GB, 0.4, 60)));
         Layout before = cluster.layout();

@@ -69,6 +69,7 @@ public final class FakeReplication {
     Predicate<ShardId> damaged = _ -> false;
 
     double speed = 1;
+    int processors = 2;
     long lagMillis;
     long bytesBehind;
     boolean warm = true;
@@ -119,7 +120,7 @@ public final class FakeReplication {
                     List.copyOf(disk),
                     copies,
                     primaries,
-                    new NodeLoad(warm, coldCopies, 2, costs),
+                    new NodeLoad(warm, coldCopies, processors, costs),
                     diskHangs
                             ? List.of(NodeStatus.Problem.hungDisk("hung"))
                             : reportsSlowness ? List.of(NodeStatus.Problem.slowness("slow")) : List.of());
