@@ -22,6 +22,10 @@ The first design kept a role and an epoch in each shard's owner record. The code
 
 The fence cannot reach the leader's witnesses, so it waits between its seals as any such takeover does. That wait is most of a planned switch. Asking a live primary to release its shards would save it, and spare the writer's other indices a failover, at the price of a second way to fence.
 
+Nobody tells the old leader's nodes of the fence. The first version relied on their next read of the catalog, and until then they answered as if they were current. A longer run of the simulator and a test on real processes both found that. Now the end of a term, or a token that names the follower, makes a node read the catalog first. The simulator checks each copy's claimed age, and not only the limit.
+
+Two clusters that followed each other once undid a change of a script, by taking back the other's copy of its earlier text. Comparing texts cannot tell that echo from a rollback, so the catalog notes where each item's last change came from.
+
 **Eras.** The old leader may raise its terms while it is cut off. So terms come in eras of 2²⁰, and each change of role begins a later era than both sides knew. File names then never collide, and the old leader follows back with the segments that it has. Two promotions that cannot see each other still get different eras (`BREAK_ERAS_CAN_TIE`), and the later one fences the other.
 
 **What was left behind.** The old leader does not know of a forced promotion. It goes on trimming its log and forgetting deletes, so its log cannot be what keeps those writes.
@@ -48,4 +52,5 @@ The models have one shard, and no definitions or clocks. `RegionSimulationTest` 
 - A log crosses the link once for each of the follower's writers that has shards in it.
 - A promotion is of one index. What the old region creates or rebuilds while it is cut off is not fenced.
 - After two forced promotions that did not see each other, the export can list deletes of documents that only the new leader had.
+- The leader's nodes learn that an index is followed within 10 s. If it is promoted sooner, they can overstate their freshness until then.
 - Both regions must write the same formats, which the next feature level must take into account.

@@ -62,7 +62,7 @@ final class ChangeBatch {
         Catalog catalog = stored;
         for (Change change : changes) {
             try {
-                Catalog next = Region.guard(catalog, change.function.apply(catalog));
+                Catalog next = Following.noteOwnChanges(catalog, Region.guard(catalog, change.function.apply(catalog)));
                 requireNewVersions(catalog, next);
                 requireRoom(catalog, next);
                 catalog = requireReadable(catalog, next);

@@ -2,21 +2,59 @@ package io.sluice.catalog;
 
 import io.sluice.schema.Tag;
 import java.util.Collections;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * What a cluster follows of its leader beside single indices.
+ * What a cluster follows of its leader beside single indices. Its <i>items</i> are its scripts, templates and attachments.
  *
  * @param patterns by the rule's name. Each of the leader's indices that matches one is followed
- * @param taken a fingerprint of each script, template and attachment as it was last taken from the leader
+ * @param taken a fingerprint of each item as the leader last had it
+ * @param sources the cluster from which each item's last change or deletion came, unless that was this one
  */
 public record Following(
-        @Tag(1) SortedMap<String, String> patterns, @Tag(2) SortedMap<String, Long> taken) {
-    public static final Following NONE = new Following(new TreeMap<>(), new TreeMap<>());
+        @Tag(1) SortedMap<String, String> patterns,
+        @Tag(2) SortedMap<String, Long> taken,
+        @Tag(3) SortedMap<String, String> sources) {
+    public static final Following NONE = new Following(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
 
     public Following {
         patterns = Collections.unmodifiableSortedMap(new TreeMap<>(patterns));
         taken = Collections.unmodifiableSortedMap(new TreeMap<>(taken));
+        sources = Collections.unmodifiableSortedMap(new TreeMap<>(sources));
+    }
+
+    /** Each is a text or an {@link Attachment}. */
+    public static Map<String, Object> itemsOf(Catalog catalog) {
+        Map<String, Object> items = new TreeMap<>();
+        catalog.scripts().sources().forEach((id, source) -> items.put(keyOfScript(id), source));
+        catalog.templates().bodies().forEach((name, body) -> items.put(keyOf(name), body));
+        catalog.extensions().attachments().forEach(each -> items.put(keyOf(each), each));
+        return items;
+    }
+
+    public static String keyOfScript(String id) {
+        return "script/" + id;
+    }
+
+    public static String keyOf(StoredTemplates.TemplateName name) {
+        return "template/" + name.kind() + "/" + name.name();
+    }
+
+    public static String keyOf(Attachment attachment) {
+        return "attachment/" + attachment.kind() + "/" + attachment.name();
+    }
+
+    /** Notes the items that a change has made this cluster's own. One that takes the leader's changes this record too. */
+    static Catalog noteOwnChanges(Catalog before, Catalog after) {
+        Following following = after.extensions().following();
+        if (following.sources.isEmpty() || !following.equals(before.extensions().following())) return after;
+        Map<String, Object> old = itemsOf(before);
+        Map<String, Object> now = itemsOf(after);
+        SortedMap<String, String> left = new TreeMap<>(following.sources);
+        if (!left.keySet().removeIf(key -> !Objects.equals(old.get(key), now.get(key)))) return after;
+        return after.with(after.extensions().with(new Following(following.patterns, following.taken, left)));
     }
 }

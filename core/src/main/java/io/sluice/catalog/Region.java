@@ -1,5 +1,7 @@
 package io.sluice.catalog;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Map;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Pin;
 import io.sluice.id.ShardId;
@@ -29,7 +31,7 @@ public record Region(
         @Tag(5) boolean filling,
         @Tag(6) String reason,
         @Tag(7) @Nullable Promotion promotion) {
-    /** A follower's pin in the leader's catalog is held by this, the uuid of the leader's index, a slash and that of the follower's cluster. */
+    /** A follower's pin in the leader's catalog is held by this and three uuids, with slashes between: of the leader's index, the follower's, and its cluster. */
     public static final String PIN_HOLDER = "follower/";
 
     /** The order is stored. */
@@ -113,6 +115,20 @@ public record Region(
                                 index.region() != null && index.region().follows());
     }
 
+    /** Whether the token names an index that followed one of this catalog, and so may have fenced it since. */
+    static boolean namesFollower(Token token, Catalog catalog) {
+        return token.seqNos().keySet().stream()
+                .map(ShardId::indexUuid)
+                .distinct()
+                .filter(uuid -> catalog.byUuid(uuid) == null)
+                .anyMatch(uuid -> {
+                    IndexMetadata paired = pairedWith(uuid, catalog);
+                    return paired != null
+                            ? paired.requireRegion().leads()
+                            : catalog.extensions().pins().stream().anyMatch(pin -> pin.holder().contains("/" + uuid + "/"));
+                });
+    }
+
     /** Whether the token may be from the leader, and has not been through a search here. Its version is then of the leader's catalog. */
     static boolean isLeaders(Token token, Catalog catalog) {
         Set<String> unknown = new HashSet<>();
@@ -144,7 +160,10 @@ public record Region(
         return role == Role.FOLLOWING || role == Role.FENCING;
     }
 
-    /** Whether it takes writes, or is about to. */
+    /** Whether it stays as it is until an operator acts. */
+ public boolean standsStill() { return role == Role.PAUSED || role == Role.FENCED; }
+
+/** Whether it takes writes, or is about to. */
     public boolean leads() {
         return role == Role.OPENING || role == Role.LEADING;
     }
@@ -183,7 +202,7 @@ public record Region(
 
     /**
      * Throws a 403 if a change touches what an index has from its leader. Whatever may do that changes the index's region too. Its number of
-     * replicas is its own, and the result has the definition that it had.
+     * replicas is its own, one that stands still may give up aliases, and the result has the definition that it had.
      */
     static Catalog guard(Catalog before, Catalog after) {
         List<IndexMetadata> kept = new ArrayList<>();
@@ -194,7 +213,9 @@ public record Region(
             SluiceException refusal = region.refusal(index.name());
             if (refusal == null) continue;
             boolean redefined = !index.definition().equals(old.definition());
-            if (!index.aliases().equals(old.aliases())
+            ObjectNode allowed = old.aliases().deepCopy();
+ if (region.standsStill()) allowed.retain(index.aliases().propertyStream().map(Map.Entry::getKey).toList());
+ if (!index.aliases().equals(allowed)
                     || (after.rebuildFrom(index.uuid()) != null && before.rebuildFrom(index.uuid()) == null)
                     || (redefined && !index.definition().saysTheSameAs(old.definition()))) throw refusal;
             if (redefined) kept.add(index.with(old.definition()));

@@ -1,5 +1,6 @@
 package io.sluice.region;
 
+import java.util.function.Predicate;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Priority;
@@ -132,11 +133,24 @@ final class CatalogMirror {
     }
 
     private static Catalog mirrored(Catalog own, Catalog theirs) {
-        return own.withAll(followers(own)
-                .filter(index -> isOf(index, theirs) && index.requireRegion().leaderVersion() < theirs.version())
-                .map(index -> mirrored(index, own, theirs))
-                .filter(index -> !index.equals(own.byUuid(index.uuid())))
-                .toList());
+        Predicate<IndexMetadata> isBehind = index -> index.region() != null && isOf(index, theirs) && index.region().leaderVersion() < theirs.version();
+        Catalog next = changing(own, followers(own).filter(isBehind), index -> mirrored(index, own, theirs));
+        return changing(next, next.indices().values().stream().filter(isBehind).filter(index -> index.requireRegion().standsStill()), index -> withoutMovedAliases(index, next, theirs));
+    }
+
+    private static Catalog changing(Catalog own, Stream<IndexMetadata> indices, UnaryOperator<IndexMetadata> change) {
+        return own.withAll(indices.map(change).filter(index -> !index.equals(own.byUuid(index.uuid()))).toList());
+    }
+
+    /** An alias that the leader has moved to another followed index would otherwise lead to both. */
+    private static IndexMetadata withoutMovedAliases(IndexMetadata index, Catalog own, Catalog theirs) {
+        IndexMetadata source = theirs.byUuid(index.requireRegion().peer().uuid());
+        List<String> moved = index.aliases().propertyStream()
+                .map(Map.Entry::getKey)
+                .filter(alias -> source == null || !source.aliases().has(alias))
+                .filter(alias -> followers(own).anyMatch(other -> other.aliases().has(alias)))
+                .toList();
+        return moved.isEmpty() ? index : index.withAliases(index.aliases().deepCopy().remove(moved));
     }
 
     /** One that is the same keeps its version, or two clusters that follow each other would never stop writing their catalogs. */
@@ -144,7 +158,7 @@ final class CatalogMirror {
         Region region = index.requireRegion();
         IndexMetadata source = theirs.byUuid(region.peer().uuid());
         if (source == null)
-            return paused(index, theirs, "[" + region.peer().name() + "] has been deleted in the leader's region");
+            return paused(index, "[" + region.peer().name() + "] has been deleted in the leader's region");
         if (source.definition().damage() != null) return index;
         Region there = source.region();
         boolean isFencedByIt = there != null
@@ -152,7 +166,7 @@ final class CatalogMirror {
                 && there.peer().uuid().equals(index.uuid());
         if (there != null && there.role() == Region.Role.OPENING) return index;
         if (there != null && !there.leads() && !isFencedByIt)
-            return paused(index, theirs, Objects.requireNonNull(objectionTo(source)));
+            return paused(index, Objects.requireNonNull(objectionTo(source)));
         if (there != null && there.era() >= region.era())
             region = Region.following(Region.Peer.of(theirs, source, there.era()));
         ObjectNode aliases = source.aliases().deepCopy();
@@ -169,15 +183,8 @@ final class CatalogMirror {
                 .with(region.mirroring(theirs.version(), filling));
     }
 
-    /** It keeps its documents, since the deletion may be the mistake that it is there for. It gives up the aliases that have moved on. */
-    private static IndexMetadata paused(IndexMetadata index, Catalog theirs, String reason) {
-        ObjectNode aliases = index.aliases().deepCopy();
-        if (theirs.byUuid(index.requireRegion().peer().uuid()) == null)
-            aliases.remove(aliases.propertyStream()
-                    .map(Map.Entry::getKey)
-                    .filter(alias -> !theirs.byAlias(alias).isEmpty())
-                    .toList());
-        return index.withAliases(aliases).with(index.requireRegion().as(Region.Role.PAUSED, reason));
+    /** It keeps its documents, since the deletion may be the mistake that it is there for. */
+ private static IndexMetadata paused(IndexMetadata index, String reason) { return index.with(index.requireRegion().as(Region.Role.PAUSED, reason));
     }
 
     /** Any thread may ask. */

@@ -69,7 +69,7 @@ final class FollowerPins {
         boolean keepsFiles = loading
                 && node.now() - loadingSince.computeIfAbsent(index.uuid(), _ -> node.now())
                         < GRACES_OF_LOADING * node.cleanupGraceMillis();
-        String holder = Region.PIN_HOLDER + source + suffix;
+        String holder = Region.PIN_HOLDER + source + "/" + index.uuid() + suffix;
         return (keepsFiles ? Pin.of(holder, new PinnedObjects.OfIndices(Set.of(source))) : Pin.of(holder))
                 .expiring(Math.max(0, node.fibers().wallMillis()), GRACES_OF_LIFE * node.cleanupGraceMillis());
     }

@@ -1,5 +1,9 @@
 package io.sluice.region;
 
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import io.sluice.binary.Crc32c;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Priority;
@@ -22,40 +26,48 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
- * Takes over the leader's scripts, templates and attachments, on which searches of its indices depend. Only what has changed there since it
- * was last taken is applied. So this cluster's own stay, and two clusters can follow each other. For fibers only.
+ * Takes over the leader's scripts, templates and attachments, on which searches of its indices depend. Only what has changed there since the
+ * last look is applied, so this cluster's own stay. What the leader took from here is not taken back, since it may have changed here since. For
+ * fibers only.
  */
 record GlobalMirror(NodeContext node, Leader leader) {
-    private static final String SCRIPT = "script/";
-
     /** Reads the attachments that the change needs. The change does nothing if another node has made one since that catalog. */
     UnaryOperator<Catalog> changeTo(Catalog theirs, Catalog own) {
         SortedMap<String, Long> taken = own.extensions().following().taken();
         SortedMap<String, Long> offered = node.fibers().call(() -> fingerprints(theirs));
         if (offered.equals(taken)) return UnaryOperator.identity();
-        Predicate<String> isChanged = key -> !Objects.equals(offered.get(key), taken.get(key));
+        Map<String, String> theirSources = theirs.extensions().following().sources();
+        Set<String> changed = Stream.concat(offered.keySet().stream(), taken.keySet().stream())
+                .filter(key -> !Objects.equals(offered.get(key), taken.get(key)))
+                .filter(key -> !own.clusterUuid().equals(theirSources.get(key)))
+                .collect(Collectors.toSet());
+        long deadline = node.now() + SafetyTimes.REQUEST_DEADLINE;
+        Requests requests = leader.bucket().requests(Priority.URGENT, () -> node.now() < deadline);
         List<Attachment> attached = theirs.extensions().attachments().stream()
-                .filter(each -> isChanged.test(keyOf(each)))
-                .map(each -> each.readWhole(requestsTo(leader.bucket())))
-                .filter(each -> !isIn(own, each))
+                .filter(each -> changed.contains(Following.keyOf(each)))
+                .map(each -> each.readWhole(requests))
                 .toList();
         return catalog -> {
             Following following = catalog.extensions().following();
             if (!following.taken().equals(taken)) return catalog;
+            SortedMap<String, String> sources = new TreeMap<>(following.sources());
+            changed.forEach(key -> sources.put(key, theirs.clusterUuid()));
+            // A deletion needs its note only while the leader's last look may still list the item.
+            sources.keySet().removeIf(key -> !offered.containsKey(key) && !taken.containsKey(key) && !theirs.extensions().following().taken().containsKey(key));
             return catalog.with(new StoredScripts(merged(
                             catalog.scripts().sources(),
                             theirs.scripts().sources(),
-                            id -> isChanged.test(SCRIPT + id))))
+                            id -> changed.contains(Following.keyOfScript(id)))))
                     .with(new StoredTemplates(merged(
                             catalog.templates().bodies(),
                             theirs.templates().bodies(),
-                            name -> isChanged.test(keyOf(name)))))
+                            name -> changed.contains(Following.keyOf(name)))))
                     .with(catalog.extensions()
-                            .detaching(each -> taken.containsKey(keyOf(each))
-                                    && !offered.containsKey(keyOf(each))
+                            .detaching(each -> changed.contains(Following.keyOf(each))
+                                    && !offered.containsKey(Following.keyOf(each))
                                     && !isInUse(each, catalog))
                             .attaching(attached)
-                            .with(new Following(following.patterns(), offered)));
+                            .with(new Following(following.patterns(), offered, sources)));
         };
     }
 
@@ -76,37 +88,14 @@ record GlobalMirror(NodeContext node, Leader leader) {
         return next;
     }
 
-    /** Storing it again would give it a new tag, which a leader that follows this cluster would take for a change. */
-    private boolean isIn(Catalog own, Attachment whole) {
-        Attachment present = own.extensions().attachment(whole.kind(), whole.name());
-        return present != null
-                && present.bytes() == whole.bytes()
-                && Arrays.equals(present.readWhole(requestsTo(node.bucket())).object(), whole.object());
-    }
-
-    private Requests requestsTo(Bucket bucket) {
-        long deadline = node.now() + SafetyTimes.REQUEST_DEADLINE;
-        return bucket.requests(Priority.URGENT, () -> node.now() < deadline);
-    }
-
     private static SortedMap<String, Long> fingerprints(Catalog catalog) {
         SortedMap<String, Long> all = new TreeMap<>();
-        catalog.scripts().sources().forEach((id, source) -> all.put(SCRIPT + id, fingerprint(source)));
-        catalog.templates().bodies().forEach((name, body) -> all.put(keyOf(name), fingerprint(body)));
-        catalog.extensions().attachments().forEach(each -> all.put(keyOf(each), each.tag()));
+        Following.itemsOf(catalog).forEach((key, item) -> all.put(key, item instanceof Attachment attachment ? attachment.tag() : fingerprint((String) item)));
         return all;
     }
 
     private static long fingerprint(String text) {
         return (long) text.length() << Integer.SIZE
                 | Integer.toUnsignedLong(Crc32c.of(text.getBytes(StandardCharsets.UTF_8)));
-    }
-
-    private static String keyOf(StoredTemplates.TemplateName name) {
-        return "template/" + name.kind() + "/" + name.name();
-    }
-
-    private static String keyOf(Attachment attachment) {
-        return "attachment/" + attachment.kind() + "/" + attachment.name();
     }
 }

@@ -347,7 +347,7 @@ public final class Regions {
                     Following following = catalog.extensions().following();
                     SortedMap<String, String> patterns = new TreeMap<>(following.patterns());
                     change.accept(patterns);
-                    return catalog.with(catalog.extensions().with(new Following(patterns, following.taken())));
+                    return catalog.with(catalog.extensions().with(new Following(patterns, following.taken(), following.sources())));
                 },
                 terms);
     }

@@ -1,5 +1,6 @@
 package io.sluice.shard;
 
+import java.util.concurrent.CompletableFuture;
 import io.sluice.id.ShardId;
 import java.io.IOException;
 import java.util.List;
@@ -41,6 +42,16 @@ public interface ShardHost extends HistoryContext {
     /** Whether another region has gone on from such a checkpoint, however fresh it is in this one. It does not block. */
     default boolean isSuperseded(ShardId shard, long term, long maxSeqNo) {
         return false;
+    }
+
+    /** Whether the shard's index is kept as it was when another region took the lead. It does not block. */
+    default boolean isFenced(ShardId shard) {
+        return false;
+    }
+
+    /** Completes once this node knows of any fence so far. Null if no other region is known that could have made one. It does not block. */
+    default @Nullable CompletableFuture<?> lookForFence(ShardId shard) {
+        return null;
     }
 
     /** Whether another region follows the shard. It does not block. */

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * primary, so a checkpoint must show exactly the acknowledged ones up to its last, and may show any whose answer was lost.
  */
 final class RegionHistory {
-    /** A write is due after this, and may be lacking for {@link Freshness#LIMIT_MILLIS} more. */
+    /** A write is due after this, and may be lacking for as much more as the age that a copy claims. */
     private final long refreshMillis;
 
     private final World world;
@@ -108,11 +108,11 @@ final class RegionHistory {
     }
 
     /** @param era of the leader whose checkpoint this is */
-    void check(String copy, int shard, long era, ShardView view, boolean isFresh) throws IOException {
+    void check(String copy, int shard, long era, ShardView view, long claimedAgeMillis) throws IOException {
         List<Write> ofShard = writes.stream()
                 .filter(write -> write.shard == shard && isInHistoryOf(write, era))
                 .toList();
-        if (isFresh && world.now() < forcedAt) requireRecent(copy, ofShard, view);
+        if (world.now() < forcedAt) requireRecent(copy, ofShard, view, claimedAgeMillis);
         Long before = lastSeen.put(copy + " " + era, view.maxSeqNo());
         if (before != null && before == view.maxSeqNo()) return;
         answersChecked++;
@@ -167,15 +167,13 @@ final class RegionHistory {
                         && write.revision.seqNo() > view.maxSeqNo());
     }
 
-    private void requireRecent(String copy, List<Write> ofShard, ShardView view) {
-        for (Write write : writes) {
-            if (ofShard.isEmpty()
+    private void requireRecent(String copy, List<Write> ofShard, ShardView view, long claimedAgeMillis) { for (Write write : writes) { if (ofShard.isEmpty()
                     || write.shard != ofShard.getFirst().shard
                     || write.revision == null
                     || write.revision.seqNo() <= view.maxSeqNo()) continue;
             assertThat(world.now() - write.acknowledgedAt)
                     .as("the age of %s, which %s lacks and yet answers", write.revision, copy)
-                    .isLessThanOrEqualTo(refreshMillis + Freshness.LIMIT_MILLIS);
+                    .isLessThanOrEqualTo(refreshMillis + claimedAgeMillis);
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.sluice.node;
 
+import io.sluice.security.Role;
+import java.util.concurrent.CompletableFuture;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
@@ -162,12 +164,27 @@ final class LuceneHost implements ShardHost, RegionHost {
     @Override
     public boolean isSuperseded(ShardId shard, long term, long maxSeqNo) {
         IndexMetadata index = catalog.current().byUuid(shard.indexUuid());
-        if (index == null || index.region() == null) return false;
-        if (!index.isImported()) return index.region().role() == Region.Role.FENCED;
+        if (index == null || !index.isImported()) return false;
         // A rebuild's target may have been far from whole a moment before its switch.
         return term < firstTerm(index)
                 || (index.definition().damage() == null
                         && maxSeqNo < LastCopies.of(index).inShard(shard.number()));
+    }
+
+    @Override
+    public boolean isFenced(ShardId shard) {
+        return roleOf(shard) == Region.Role.FENCED;
+    }
+
+    @Override
+    public @Nullable CompletableFuture<?> lookForFence(ShardId shard) {
+        Region.Role role = roleOf(shard);
+        return role == Region.Role.LEADING || (role == null && isFollowed(shard)) ? catalog.refresh() : null;
+    }
+
+    private Region.@Nullable Role roleOf(ShardId shard) {
+        IndexMetadata index = catalog.current().byUuid(shard.indexUuid());
+        return index == null || index.region() == null ? null : index.region().role();
     }
 
     @Override

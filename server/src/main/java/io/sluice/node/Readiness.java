@@ -91,9 +91,7 @@ final class Readiness {
 
     /** One that is paused or fenced refuses searches until an operator acts. */
     private static boolean canServe(IndexMetadata index) {
-        return index.region() == null
-                || index.region().follows()
-                || index.region().leads();
+        return index.region() == null || !index.region().standsStill();
     }
 
     /** Any thread may call it, and it does not block. */
