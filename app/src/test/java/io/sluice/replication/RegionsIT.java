@@ -102,7 +102,7 @@ final class RegionsIT {
                         .asBoolean())
                 .isTrue());
         assertThat(EAST.call("PUT", "/items-1/_doc/x", "{}").body()).contains("is fenced");
- EAST.get("/_cluster/health/items-1?wait_for_status=green&timeout=30s").ok();
+        EAST.get("/_cluster/health/items-1?wait_for_status=green&timeout=30s").ok();
         assertThat(EAST.call("PUT", BASE + "items-1/_start", FOLLOW).status()).isEqualTo(409);
 
         Path file = folder.resolve("left.ndjson");

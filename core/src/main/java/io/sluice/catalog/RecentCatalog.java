@@ -98,11 +98,13 @@ public final class RecentCatalog {
     /** Completes once no name can lead to an older place than it did for the token's maker, or with a 503. */
     public CompletableFuture<Catalog> covering(Token token) {
         Catalog known = cached();
- return Region.namesFollower(token, known) ? latest().thenCompose(read -> covering(token, read)) : covering(token, known);
-}
+        return Region.namesFollower(token, known)
+                ? latest().thenCompose(read -> covering(token, read))
+                : covering(token, known);
+    }
 
-private CompletableFuture<Catalog> covering(Token token, Catalog known) {
- if (Region.isLeaders(token, known))
+    private CompletableFuture<Catalog> covering(Token token, Catalog known) {
+        if (Region.isLeaders(token, known))
             return catalogs.coverLeader(token.catalogVersion()).thenApply(_ -> cached());
         return known.version() >= token.catalogVersion() ? CompletableFuture.completedFuture(known) : latest();
     }

@@ -1,7 +1,6 @@
 package io.sluice.catalog;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Map;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Pin;
 import io.sluice.id.ShardId;
@@ -11,6 +10,7 @@ import io.sluice.schema.Tag;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -125,7 +125,8 @@ public record Region(
                     IndexMetadata paired = pairedWith(uuid, catalog);
                     return paired != null
                             ? paired.requireRegion().leads()
-                            : catalog.extensions().pins().stream().anyMatch(pin -> pin.holder().contains("/" + uuid + "/"));
+                            : catalog.extensions().pins().stream()
+                                    .anyMatch(pin -> pin.holder().contains("/" + uuid + "/"));
                 });
     }
 
@@ -161,9 +162,11 @@ public record Region(
     }
 
     /** Whether it stays as it is until an operator acts. */
- public boolean standsStill() { return role == Role.PAUSED || role == Role.FENCED; }
+    public boolean standsStill() {
+        return role == Role.PAUSED || role == Role.FENCED;
+    }
 
-/** Whether it takes writes, or is about to. */
+    /** Whether it takes writes, or is about to. */
     public boolean leads() {
         return role == Role.OPENING || role == Role.LEADING;
     }
@@ -214,8 +217,10 @@ public record Region(
             if (refusal == null) continue;
             boolean redefined = !index.definition().equals(old.definition());
             ObjectNode allowed = old.aliases().deepCopy();
- if (region.standsStill()) allowed.retain(index.aliases().propertyStream().map(Map.Entry::getKey).toList());
- if (!index.aliases().equals(allowed)
+            if (region.standsStill())
+                allowed.retain(
+                        index.aliases().propertyStream().map(Map.Entry::getKey).toList());
+            if (!index.aliases().equals(allowed)
                     || (after.rebuildFrom(index.uuid()) != null && before.rebuildFrom(index.uuid()) == null)
                     || (redefined && !index.definition().saysTheSameAs(old.definition()))) throw refusal;
             if (redefined) kept.add(index.with(old.definition()));

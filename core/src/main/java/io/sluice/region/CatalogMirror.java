@@ -1,6 +1,5 @@
 package io.sluice.region;
 
-import java.util.function.Predicate;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Priority;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -133,24 +133,36 @@ final class CatalogMirror {
     }
 
     private static Catalog mirrored(Catalog own, Catalog theirs) {
-        Predicate<IndexMetadata> isBehind = index -> index.region() != null && isOf(index, theirs) && index.region().leaderVersion() < theirs.version();
+        Predicate<IndexMetadata> isBehind = index ->
+                index.region() != null && isOf(index, theirs) && index.region().leaderVersion() < theirs.version();
         Catalog next = changing(own, followers(own).filter(isBehind), index -> mirrored(index, own, theirs));
-        return changing(next, next.indices().values().stream().filter(isBehind).filter(index -> index.requireRegion().standsStill()), index -> withoutMovedAliases(index, next, theirs));
+        return changing(
+                next,
+                next.indices().values().stream()
+                        .filter(isBehind)
+                        .filter(index -> index.requireRegion().standsStill()),
+                index -> withoutMovedAliases(index, next, theirs));
     }
 
     private static Catalog changing(Catalog own, Stream<IndexMetadata> indices, UnaryOperator<IndexMetadata> change) {
-        return own.withAll(indices.map(change).filter(index -> !index.equals(own.byUuid(index.uuid()))).toList());
+        return own.withAll(indices.map(change)
+                .filter(index -> !index.equals(own.byUuid(index.uuid())))
+                .toList());
     }
 
     /** An alias that the leader has moved to another followed index would otherwise lead to both. */
     private static IndexMetadata withoutMovedAliases(IndexMetadata index, Catalog own, Catalog theirs) {
         IndexMetadata source = theirs.byUuid(index.requireRegion().peer().uuid());
-        List<String> moved = index.aliases().propertyStream()
+        List<String> moved = index.aliases()
+                .propertyStream()
                 .map(Map.Entry::getKey)
                 .filter(alias -> source == null || !source.aliases().has(alias))
-                .filter(alias -> followers(own).anyMatch(other -> other.aliases().has(alias)))
+                .filter(alias ->
+                        followers(own).anyMatch(other -> other.aliases().has(alias)))
                 .toList();
-        return moved.isEmpty() ? index : index.withAliases(index.aliases().deepCopy().remove(moved));
+        return moved.isEmpty()
+                ? index
+                : index.withAliases(index.aliases().deepCopy().remove(moved));
     }
 
     /** One that is the same keeps its version, or two clusters that follow each other would never stop writing their catalogs. */
@@ -184,7 +196,8 @@ final class CatalogMirror {
     }
 
     /** It keeps its documents, since the deletion may be the mistake that it is there for. */
- private static IndexMetadata paused(IndexMetadata index, String reason) { return index.with(index.requireRegion().as(Region.Role.PAUSED, reason));
+    private static IndexMetadata paused(IndexMetadata index, String reason) {
+        return index.with(index.requireRegion().as(Region.Role.PAUSED, reason));
     }
 
     /** Any thread may ask. */

@@ -1,11 +1,6 @@
 package io.sluice.region;
 
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import io.sluice.binary.Crc32c;
-import io.sluice.blob.Bucket;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.catalog.Attachment;
@@ -17,13 +12,16 @@ import io.sluice.catalog.SynonymSets;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.SafetyTimes;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Takes over the leader's scripts, templates and attachments, on which searches of its indices depend. Only what has changed there since the
@@ -53,7 +51,10 @@ record GlobalMirror(NodeContext node, Leader leader) {
             SortedMap<String, String> sources = new TreeMap<>(following.sources());
             changed.forEach(key -> sources.put(key, theirs.clusterUuid()));
             // A deletion needs its note only while the leader's last look may still list the item.
-            sources.keySet().removeIf(key -> !offered.containsKey(key) && !taken.containsKey(key) && !theirs.extensions().following().taken().containsKey(key));
+            sources.keySet()
+                    .removeIf(key -> !offered.containsKey(key)
+                            && !taken.containsKey(key)
+                            && !theirs.extensions().following().taken().containsKey(key));
             return catalog.with(new StoredScripts(merged(
                             catalog.scripts().sources(),
                             theirs.scripts().sources(),
@@ -90,7 +91,9 @@ record GlobalMirror(NodeContext node, Leader leader) {
 
     private static SortedMap<String, Long> fingerprints(Catalog catalog) {
         SortedMap<String, Long> all = new TreeMap<>();
-        Following.itemsOf(catalog).forEach((key, item) -> all.put(key, item instanceof Attachment attachment ? attachment.tag() : fingerprint((String) item)));
+        Following.itemsOf(catalog)
+                .forEach((key, item) -> all.put(
+                        key, item instanceof Attachment attachment ? attachment.tag() : fingerprint((String) item)));
         return all;
     }
 

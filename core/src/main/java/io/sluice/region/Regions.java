@@ -347,7 +347,8 @@ public final class Regions {
                     Following following = catalog.extensions().following();
                     SortedMap<String, String> patterns = new TreeMap<>(following.patterns());
                     change.accept(patterns);
-                    return catalog.with(catalog.extensions().with(new Following(patterns, following.taken(), following.sources())));
+                    return catalog.with(
+                            catalog.extensions().with(new Following(patterns, following.taken(), following.sources())));
                 },
                 terms);
     }

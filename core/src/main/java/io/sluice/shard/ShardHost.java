@@ -1,9 +1,9 @@
 package io.sluice.shard;
 
-import java.util.concurrent.CompletableFuture;
 import io.sluice.id.ShardId;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A node's disk and indexing side, as replication sees it. Methods may block, and run on worker threads. */

@@ -7,7 +7,6 @@ import io.sluice.id.Eras;
 import io.sluice.index.ShardView;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.json.Json;
-import io.sluice.shard.Freshness;
 import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
 import java.io.IOException;
@@ -167,7 +166,9 @@ final class RegionHistory {
                         && write.revision.seqNo() > view.maxSeqNo());
     }
 
-    private void requireRecent(String copy, List<Write> ofShard, ShardView view, long claimedAgeMillis) { for (Write write : writes) { if (ofShard.isEmpty()
+    private void requireRecent(String copy, List<Write> ofShard, ShardView view, long claimedAgeMillis) {
+        for (Write write : writes) {
+            if (ofShard.isEmpty()
                     || write.shard != ofShard.getFirst().shard
                     || write.revision == null
                     || write.revision.seqNo() <= view.maxSeqNo()) continue;

@@ -137,13 +137,18 @@ final class RegionSimulation implements AutoCloseable {
     private boolean read(SimRegion region, LuceneNode.Run run, ShardId shard) {
         Copy copy = run.replication.copy(shard);
         Freshness proof = copy == null ? null : copy.freshness();
-        
-        if (proof == null || proof.ageMillis() > Freshness.LIMIT_MILLIS ) return false;
+
+        if (proof == null || proof.ageMillis() > Freshness.LIMIT_MILLIS) return false;
         try (ShardView view = ((LuceneStorage) copy.storage()).acquire()) {
             if (view == null) return false;
             // A follower's era is the odd one after its leader's.
             long era = Eras.of(view.checkpoint().term()) & ~1;
-            history.check(region.name + " " + run.view.localNode() + " " + shard, shard.number(), era, view, proof.ageMillis());
+            history.check(
+                    region.name + " " + run.view.localNode() + " " + shard,
+                    shard.number(),
+                    era,
+                    view,
+                    proof.ageMillis());
             return history.isComplete(shard.number(), era, view);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -1,11 +1,11 @@
 package io.sluice.sim;
 
-import io.sluice.catalog.IndexMetadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Attachment;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Region;
 import io.sluice.json.Json;
 import java.io.IOException;
@@ -160,16 +160,22 @@ final class RegionSimulationTest {
     void regionsThatFollowEachOtherKeepTheLastChangeOfAScript() throws IOException {
         try (RegionSimulation sim = following(1_000)) {
             sim.setLoad(0);
-            sim.ask(sim.east, run -> run.regions.addPattern("none", "none", RegionSimulation.terms(run))).join();
+            sim.ask(sim.east, run -> run.regions.addPattern("none", "none", RegionSimulation.terms(run)))
+                    .join();
             for (SimRegion author : List.of(sim.east, sim.west, sim.east)) {
                 for (int change = 0; change < 30; change++) {
                     String source = author.name + sim.world.random().nextInt(3);
-                    sim.ask(author, run -> run.catalog.update(catalog -> catalog.with(catalog.scripts().with("boost", source)))).join();
+                    sim.ask(
+                                    author,
+                                    run -> run.catalog.update(catalog ->
+                                            catalog.with(catalog.scripts().with("boost", source))))
+                            .join();
                     sim.runFor(sim.world.random().nextLong(2_500));
                     assertThat(author.stored().scripts().source("boost")).isEqualTo(source);
                 }
                 sim.runFor(4_000);
-                assertThat(sim.west.stored().scripts()).isEqualTo(sim.east.stored().scripts());
+                assertThat(sim.west.stored().scripts())
+                        .isEqualTo(sim.east.stored().scripts());
             }
         }
     }
@@ -178,14 +184,28 @@ final class RegionSimulationTest {
     void aPausedFollowerGivesUpAnAliasThatHasMoved() throws IOException {
         try (RegionSimulation sim = following(1_000)) {
             ObjectNode alias = Json.object().set("shop", Json.object());
-            sim.ask(sim.west, run -> run.regions.addPattern("all", "it*", RegionSimulation.terms(run))).join();
-            sim.ask(sim.east, run -> run.catalog.update(catalog -> catalog.with(catalog.indices().get("items").withAliases(alias)))).join();
+            sim.ask(sim.west, run -> run.regions.addPattern("all", "it*", RegionSimulation.terms(run)))
+                    .join();
+            sim.ask(
+                            sim.east,
+                            run -> run.catalog.update(catalog ->
+                                    catalog.with(catalog.indices().get("items").withAliases(alias))))
+                    .join();
             sim.runFor(3_000);
-            sim.ask(sim.west, run -> run.regions.pause(SimRegion.INDEX, RegionSimulation.terms(run))).join();
-            sim.ask(sim.east, run -> run.catalog.update(catalog -> catalog.with(catalog.indices().get("items").withAliases(Json.object()))
-                .with(CatalogClients.index("items2", 1, 1_000, "{}").withAliases(alias)))).join();
+            sim.ask(sim.west, run -> run.regions.pause(SimRegion.INDEX, RegionSimulation.terms(run)))
+                    .join();
+            sim.ask(
+                            sim.east,
+                            run -> run.catalog.update(catalog -> catalog.with(
+                                            catalog.indices().get("items").withAliases(Json.object()))
+                                    .with(CatalogClients.index("items2", 1, 1_000, "{}")
+                                            .withAliases(alias))))
+                    .join();
             sim.runFor(4_000);
-            assertThat(sim.west.stored().byAlias("shop")).singleElement().extracting(IndexMetadata::name).isEqualTo("items2");
+            assertThat(sim.west.stored().byAlias("shop"))
+                    .singleElement()
+                    .extracting(IndexMetadata::name)
+                    .isEqualTo("items2");
         }
     }
 

@@ -28,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,7 @@ public final class Copy {
     private Head.@Nullable Entry followedEntry;
     private @Nullable Head lookedUpIn;
     private Head.@Nullable Entry lookedUp;
+    private long unfencedTerm;
     private boolean promoting;
     private volatile boolean awaited;
     private boolean hadTurn;
@@ -291,7 +293,25 @@ public final class Copy {
         publishedHere = manifest;
     }
 
-    void prove(CheckpointId latestThen, Moment sentAt) {
+    /**
+     * Another region fences an index in its catalog, and then ends its term. So a proof counts only once the catalog has been read again, unless
+     * a head still holds a term that is older than such a read.
+     */
+    void proveUnlessFenced(CheckpointId latestThen, Moment sentAt, boolean held) {
+        CompletableFuture<?> look =
+                held && latestThen.term() == unfencedTerm ? null : node.host().lookForFence(shard);
+        if (look == null) {
+            prove(latestThen, sentAt);
+            return;
+        }
+        node.fibers().start(() -> {
+            if (!node.fibers().await(look.handle((_, failure) -> failure == null))) return;
+            unfencedTerm = Math.max(unfencedTerm, latestThen.term());
+            prove(latestThen, sentAt);
+        });
+    }
+
+    private void prove(CheckpointId latestThen, Moment sentAt) {
         boolean wasServing = proofs.serving();
         proofs.onRead(latestThen, sentAt);
         reviewFreshness();
@@ -371,7 +391,8 @@ public final class Copy {
 
     public NodeStatus.CopyStatus status() {
         CheckpointLoader current = loader;
-        long ageMillis = currentAsOf().ageMillis();
+        // A fenced index refuses searches, but is as it should be, and its copies must be free to move.
+        long ageMillis = (node.host().isFenced(shard) ? unseen.currentAsOf() : currentAsOf()).ageMillis();
         return new NodeStatus.CopyStatus(
                 shard,
                 appliedId(),

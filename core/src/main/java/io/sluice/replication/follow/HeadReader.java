@@ -155,7 +155,7 @@ final class HeadReader {
     boolean proveIfHeld(Head head, Copy copy, Moment sentAt) {
         Head.Entry entry = copy.entryIn(head);
         if (entry == null || !head.holds(entry)) return false;
-        prove(copy, Owner.Base.of(entry, null), sentAt);
+        prove(copy, Owner.Base.of(entry, null), sentAt, true);
         return true;
     }
 
@@ -175,16 +175,17 @@ final class HeadReader {
         Head.Entry entry = head.entry(copy.shard(), term);
         Pointer base = owner.base().checkpoint();
         if (base != null) copy.onUnpublished(base.id(), owner.base().log());
-        prove(copy, entry == null ? owner.base() : Owner.Base.of(entry, null), sentAt);
+        prove(copy, entry == null ? owner.base() : Owner.Base.of(entry, null), sentAt, false);
     }
 
-    private void prove(Copy copy, Owner.Base latest, Moment sentAt) {
+    private void prove(Copy copy, Owner.Base latest, Moment sentAt, boolean held) {
         Pointer checkpoint = latest.checkpoint();
         if (checkpoint == null) return;
         copy.aimAtIfNew(checkpoint);
         // The writer neither waits for a copy that it does not list nor keeps files for it.
         // An importer needs neither, since it only passes on what it has loaded whole.
-        if (latest.copies().contains(node.name()) || node.importHost() != null) copy.prove(checkpoint.id(), sentAt);
+        if (latest.copies().contains(node.name()) || node.importHost() != null)
+            copy.proveUnlessFenced(checkpoint.id(), sentAt, held);
     }
 
     private static @Nullable Owner readOwner(Requests requests, Copy copy) {

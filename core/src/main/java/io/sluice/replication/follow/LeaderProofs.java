@@ -55,6 +55,7 @@ final class LeaderProofs {
     }
 
     private boolean isSuperseded(Manifest served) {
-        return host.isFenced(served.shard()) || host.isSuperseded(served.shard(), served.id().term(), served.maxSeqNo());
+        return host.isFenced(served.shard())
+                || host.isSuperseded(served.shard(), served.id().term(), served.maxSeqNo());
     }
 }

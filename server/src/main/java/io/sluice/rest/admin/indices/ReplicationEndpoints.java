@@ -162,7 +162,10 @@ public record ReplicationEndpoints(
     private CompletableFuture<RestResponse> status(RestRequest request) {
         String name = request.required("index");
         // The other region fences an index without telling any node here.
-return (resolver.isImported(name) ? resolver.lookUp(catalog -> catalog) : resolver.latest()).thenApply(catalog -> IndexResolver.single(catalog, name).index()) .thenCompose(index -> { if (!index.isImported())
+        return (resolver.isImported(name) ? resolver.lookUp(catalog -> catalog) : resolver.latest())
+                .thenApply(catalog -> IndexResolver.single(catalog, name).index())
+                .thenCompose(index -> {
+                    if (!index.isImported())
                         return CompletableFuture.completedFuture(RestResponse.ok(describe(index, List.of())));
                     return regions.positionsOf(List.of(index))
                             .thenApply(shards -> RestResponse.ok(describe(index, shards)));
