@@ -100,21 +100,22 @@ public final class JsonMembers {
 
     private void skipRestOfString() {
         while (true) {
-            at = quoteOrBackslashFrom(at);
+            at = quoteOrBackslashIn(text, at);
             if (text[at++] == '"') return;
             escapes = true;
             at++;
         }
     }
 
-    private int quoteOrBackslashFrom(int from) {
+    /** The first from that place on. If there is none, a place past the end. */
+    static int quoteOrBackslashIn(byte[] text, int from) {
         int place = from;
         for (; place + Long.BYTES <= text.length; place += Long.BYTES) {
             long bytes = (long) LONGS.get(text, place);
             long marks = zeroBytes(bytes ^ (EACH_BYTE * '"')) | zeroBytes(bytes ^ (EACH_BYTE * '\\'));
             if (marks != 0) return place + Long.numberOfTrailingZeros(marks) / Byte.SIZE;
         }
-        while (text[place] != '"' && text[place] != '\\') place++;
+        while (place < text.length && text[place] != '"' && text[place] != '\\') place++;
         return place;
     }
 

@@ -38,8 +38,8 @@ public record JsonSize(long textBytes, long values, long members, int depth) {
     }
 
     private static int endOfString(byte[] text, int start) {
-        int i = start;
-        while (i < text.length && text[i] != '"') i += text[i] == '\\' ? 2 : 1;
+        int i = JsonMembers.quoteOrBackslashIn(text, start);
+        while (i < text.length && text[i] != '"') i = JsonMembers.quoteOrBackslashIn(text, i + 2);
         return i;
     }
 
