@@ -12,6 +12,7 @@ public final class Duties {
     private static final long VERY_LATE_WRITE_MILLIS = 500;
 
     private boolean writes;
+    private boolean spread;
     private long settledAtMillis = Long.MIN_VALUE;
     private long lateUntilMillis = Long.MIN_VALUE;
     private long veryLateUntilMillis = Long.MIN_VALUE;
@@ -29,9 +30,15 @@ public final class Duties {
         if (delayMillis > VERY_LATE_WRITE_MILLIS) veryLateUntilMillis = nowMillis + SETTLING_IN_MILLIS;
     }
 
+    /** Whether its group's primaries are spread for a feed. */
+    public void onSpread(boolean isSpread) {
+        spread = isSpread;
+    }
+
     /** It is shorthanded if one of its primaries has lost half its replicas. */
     public Duty duty(boolean shorthanded, long nowMillis) {
         if (nowMillis < settledAtMillis) return Duty.TAKING_OFFICE;
+        if (writes && spread && !shorthanded) return Duty.FEEDING;
         return nowMillis < (shorthanded ? veryLateUntilMillis : lateUntilMillis) ? Duty.BEHIND_WITH_WRITES : Duty.NONE;
     }
 }

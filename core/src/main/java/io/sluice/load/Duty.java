@@ -10,6 +10,9 @@ public enum Duty {
     /** Writes wait for its primaries. A writer that keeps up has no duty, since it is asked only when the replicas have queues. */
     BEHIND_WITH_WRITES(0.5, Duration.ZERO),
 
+    /** It is one of the writers that a feed was spread over. Its replicas' searches would wait for its cores and its collector. */
+    FEEDING(0.5, Duration.ofMillis(30)),
+
     /**
      * It is becoming a writer or the controller, and others wait for that. With a longer wait, the other copies would refuse searches
      * before they passed it any.

@@ -28,6 +28,17 @@ class DutiesTest {
     }
 
     @Test
+    void theWritersOfASpreadFeedPassSearchesOnUnlessReplicasAreMissing() {
+        duties.onSpread(true);
+        assertThat(duties.duty(false, 0)).isEqualTo(Duty.NONE);
+        duties.onPrimaries(true, false, 0, 0);
+        assertThat(duties.duty(false, 0)).isEqualTo(Duty.FEEDING);
+        assertThat(duties.duty(true, 0)).isEqualTo(Duty.NONE);
+        duties.onSpread(false);
+        assertThat(duties.duty(false, 0)).isEqualTo(Duty.NONE);
+    }
+
+    @Test
     void aWriterWithAllItsReplicasLimitsSearchesSooner() {
         duties.onPrimaries(true, false, 200, 0);
         assertThat(duties.duty(true, 0)).isEqualTo(Duty.NONE);

@@ -53,6 +53,7 @@ final class LoadWatch {
         if (cluster.isController() && !cluster.layout().controller().equals(cluster.localNode()))
             duties.onCampaigning(now);
         duties.onPrimaries(!primaries.isEmpty(), takingOver, writes.delayMillis(), now);
+        duties.onSpread(!primaries.isEmpty() && copies.stream().anyMatch(this::isSpread));
         List<ShardId> cold = warmth.coldAmong(copies);
         meter.setDuty(
                 warmth.isOnlyWarmingUp(copies)
@@ -71,6 +72,11 @@ final class LoadWatch {
         return new IndexingTotals(
                 writes.indexedBytes(),
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime());
+    }
+
+    private boolean isSpread(CopyStatus copy) {
+        Layout.Assignment placed = cluster.layout().shards().get(copy.shard());
+        return placed != null && placed.goal().spreadFromBytesPerSecond() > 0;
     }
 
     private boolean isShorthanded(PrimaryStatus primary) {
