@@ -76,6 +76,8 @@ Alone, a long listing's merge took 109 to 124 µs with it and 113 to 123 without
 
 ## What stands in the way
 
+[A later round](loads-and-the-cache.md) took up the third of these, and the merge.
+
 - **Flushes are small.** One of a second, from each thread, has a few thousand listings. Merging listings from flushes twice as large took a tenth to a sixth less. One draft for all of a shard's threads, divided by field, would give that.
 - **The merge decodes what the same process encoded seconds before,** through checked reads. Keeping drafts until their pile would spare that, for a GB of heap.
 - **A listing is parsed on one core and indexed on another,** as some fifty objects. Even counting them takes 0.8 µs. Parsing straight into a draft needs its sequence number to be filled in later.

@@ -59,7 +59,7 @@ In the policy's test that merges a listing 1.8 times. We had guessed 1.5.
 
 **On 300 machines that saved nothing.** One slow store machine held the load to 200 listings a second for each shard, which was just under both thresholds. The stores wrote 251 GB, against 248 before.
 So a shard that is mostly new ids of the feed now needs only 0.1 MB a second, and 1 MB with its neighbours, and keeps that standing through a stall of 30 s. A sale changes old ids, and never gets there.
-Five shards on one node, fed 200 texts of 1.9 KB a second each for a minute, then uploaded 6.4 KB for each in place of 12.2, on 0.56 cores in place of 0.73. That was one run, and **we did not run it on many machines again**. A feed of old ids at that rate still counts as no load.
+Five shards on one node, fed 200 texts of 1.9 KB a second each for a minute, then uploaded 6.4 KB for each in place of 12.2, on 0.56 cores in place of 0.73. That was one run, and **we did not run it on many machines again**. A feed of old ids came [later](#a-thin-feed-of-old-ids).
 
 ## What went wrong
 
@@ -67,8 +67,44 @@ Five shards on one node, fed 200 texts of 1.9 KB a second each for a minute, the
 - **Late hand-overs passed for the end of the feed.** Under load a hand-over waits 12 s for a quiet moment, and a new primary's first report has no rate. The second run above was gathered as it ended, probably for that reason, and a test of the planner showed it. The planner now counts from the hand-over.
 - **Full nodes traded shards.** A full node's rate shows what it can take and not what it is offered, so two of them looked uneven. A full node now gets nothing.
 
+## Keeping members for searches
+
+The write-only row suggested a spread to fewer members. So the planner now leaves out enough of them to answer the group's searches, and any that would not lessen the most shards on one node. Four shards get two writers.
+
+The same command, with two clusters side by side on eleven cores each. Two more systems were loading on the same disk, which the first runs above did not have. The slowest bulks took 1 to 8 s, and the writers were not full.
+
+| | Listings a second | Routed search | Whole catalog | Freshness |
+|---|---|---|---|---|
+| The release, once | 7,875 | 7 | 17 | 1,320 |
+| Spread over four | 10,226; 18,801; 15,976 | 45; 30; 24 | 49; 45; 31 | 2,520; 2,180; 1,870 |
+| Over two | 6,750; 11,026; 13,326 | 31; 18; 26 | 31; 29; 28 | 2,160; 1,610; 1,600 |
+
+**Neither reached three times the rate, and both missed the searches' 25 ms in two runs of three.** We had expected the write-only row's 18,000. But each of the two writers also had replicas of the other's shards, and answered its own clients from those. A member that only did that used 0.6 of its two cores.
+So a writer of a spread group now quotes 30 ms more, as a node that takes office does, and searches go to the others.
+
+We kept the smaller spread, since searches come first. A group that nobody searches still spreads over all.
+Three times the release's rate is 23,600 a second, which takes about four cores for indexing alone. Two writers of two cores cannot reach that. Three could, with a number of shards that three divides.
+
+`sluice check --feed` keeps a group spread under faults. On thirteen cores it passed with 1.2M writes of the feed, five moves of primaries, of the feed's index and one other, and a gathering. Its faults were late writes, stalled fetches and reset connections. It has not run with kills.
+
+## A thin feed of old ids
+
+A sale and a thin feed can index as many bytes. But three quarters of a sale's writes are changes in place, and nearly none of a feed's. So the lower thresholds now hold for any shard whose writes are two thirds whole documents, new or old.
+
+`bench/thin-feed.py --items 200000 --seconds 100`, one run each, at 150 listings a second on each of five shards:
+
+| | KB uploaded for each | Cores | Mean segments of a shard |
+|---|---|---|---|
+| `36ee33b8` | 17.6 | 0.45 | 6.7 |
+| As a load | 12.1 | 0.36 | 21.1 |
+
+Both are high since these shards are small. They pack no sources, and replacing three eighths of one has the rest rewritten for its deletes. We did not count that part.
+The price is fourteen more segments in each search. A shop pays it all day if it replaces over 500 whole documents a second on each writer, and changes few in place.
+
+We also weighed a rent that rises with a shard's rate of writes, with no thresholds. That would add segments in a sale too, when searches can least pay for them.
+
 ## What to try next
 
-- Spread to all but one or two members, and send searches there. The write-only row suggests that this keeps the searches' p99 for little of the rate.
 - Hand over at once for a feed, since no quiet moment will come. That would save 12 of the first 35 s.
 - An index with no replicas is not spread, though that is how a first load is often done.
+- A writer with one fed shard keeps it, however slow its machine. On 32 machines, one whose host withheld half its CPU set the pace of a whole load, with three idle replicas beside it.
