@@ -82,6 +82,14 @@ final class RegionsIT {
         assertThat(WEST.call("PUT", "/items-1/_doc/x", "{}").status()).isEqualTo(403);
         assertThat(WEST.get("/items-1/_doc/kept").ok().path("found").asBoolean())
                 .isTrue();
+        WEST.call("PUT", "/own/_doc/kept", "{}").ok();
+        assertThat(WEST.call(
+                                "POST",
+                                "/_mget",
+                                "{\"docs\": [{\"_index\": \"items-1\", \"_id\": \"kept\"}, {\"_index\": \"own\", \"_id\": \"kept\"}]}")
+                        .ok()
+                        .findValuesAsText("found"))
+                .containsExactly("true", "true");
         assertThat(WEST.get("/_cluster/status").ok().findValues("region")).anyMatch(region -> region.has("lag_millis"));
 
         WEST.call("POST", BASE + "items-1/_pause", "{}").ok();

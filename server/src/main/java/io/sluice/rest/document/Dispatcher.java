@@ -144,11 +144,6 @@ final class Dispatcher {
                 executorFor(writes));
     }
 
-    /** Whether only copies can answer them, since their indices follow another region. */
-    boolean areAllImported(List<GetRequest> gets) {
-        return gets.stream().allMatch(get -> get.index != null && resolver.isImported(get.index));
-    }
-
     /** An old primary knows as little of a moved alias as this node may, so only the token can tell. */
     CompletableFuture<Token> getAfter(
             @Nullable Token presented, List<GetRequest> gets, boolean refreshFirst, MemoryClaim memory) {

@@ -20,11 +20,13 @@ import io.sluice.write.Outcome;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Get, exists, source and multi-get. The primary answers a realtime one, whatever the {@code preference}, and any copy the others. */
@@ -172,29 +174,48 @@ final class GetEndpoints {
         if (request.flag("hidden_source", false) && !request.user().grants().maySeeHiddenFields())
             throw Refusals.hidden("[hidden_source]");
         for (GetRequest get : gets) get.confineTo(request.user().scope(), resolver.cached());
-        boolean realtime = gets.getFirst().isRealtime() && !dispatcher.areAllImported(gets);
+        // Only copies can answer for an index that follows another region.
+        Map<Boolean, List<GetRequest>> byRealtime = gets.stream()
+                .collect(Collectors.partitioningBy(
+                        get -> gets.getFirst().isRealtime() && (get.index == null || !resolver.isImported(get.index))));
+        List<GetRequest> ofPrimaries = Objects.requireNonNull(byRealtime.get(true));
+        List<GetRequest> ofCopies = Objects.requireNonNull(byRealtime.get(false));
         if (request.has("max_staleness")) {
-            if (realtime) throw SluiceException.illegalArgument("[max_staleness] needs [realtime=false]");
+            if (!ofPrimaries.isEmpty()) throw SluiceException.illegalArgument("[max_staleness] needs [realtime=false]");
             Formats.requireLevel(Formats.TAGGED_LEVEL, "[max_staleness] on a get");
         }
         // A node of the last release would take the call for a search, so its primaries answer until every node is
         // upgraded.
-        if (!realtime && copies != null && Formats.atLevel(Formats.TAGGED_LEVEL))
-            return fromCopies(copies, gets, request, answer, MAX_RETRIES);
-        return dispatcher
-                .getAfter(request.token(), gets, request.flag("refresh", false), request.memory())
-                .thenCompose(seen -> render(gets, request, seen, null, answer));
+        if (ofCopies.isEmpty() || copies == null || !Formats.atLevel(Formats.TAGGED_LEVEL))
+            return fromPrimaries(gets, request).thenCompose(seen -> render(gets, request, seen, null, answer));
+        return (ofPrimaries.isEmpty()
+                        ? CompletableFuture.completedFuture(Token.EMPTY)
+                        : fromPrimaries(ofPrimaries, request))
+                .thenCompose(seen -> fromCopies(
+                        copies,
+                        ofCopies,
+                        request,
+                        read -> render(
+                                gets,
+                                request,
+                                seen.merge(read.seen()),
+                                read.age().stalenessMillis(),
+                                answer),
+                        MAX_RETRIES));
+    }
+
+    private CompletableFuture<Token> fromPrimaries(List<GetRequest> gets, RestRequest request) {
+        return dispatcher.getAfter(request.token(), gets, request.flag("refresh", false), request.memory());
     }
 
     private CompletableFuture<RestResponse> fromCopies(
             CopyReads reads,
             List<GetRequest> gets,
             RestRequest request,
-            Function<Notes, RestResponse> answer,
+            Function<Read, CompletableFuture<RestResponse>> answer,
             int retries) {
         return reads.run(request, reading -> read(gets, request, reading))
-                .thenCompose(read -> render(
-                                gets, request, read.seen(), read.age().stalenessMillis(), answer)
+                .thenCompose(read -> answer.apply(read)
                         .thenApply(response -> response.withLastCheck(() -> {
                             SluiceException tooOld = read.age().limit().passed();
                             if (tooOld == null) return null;
