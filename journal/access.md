@@ -32,6 +32,8 @@ The price is bytes: every node reads the catalog whole every 10 s, so the list i
 
 **An outage.** Refusing keys when the store is down takes away a storefront's stale searches. Letting `search.default_max_staleness` extend keys too would have weakened every revocation by a setting that says nothing of security. So an admin chooses it for each key, and only for one that changes nothing.
 
+**Jobs.** At first a revocation left them alone. A throttled `_delete_by_query` then went on deleting, and a rebuild would have copied new writes for ever. Now the runner finds its key revoked in the catalog, and cancels the job as a user would. Cancelling from the request that revokes would miss a job that is stored just after it. Replacing a key is routine, and must not throw away a rebuild of hours, hence `keep_jobs`.
+
 ## What a name grants
 
 In Elasticsearch a grant on an alias's name opens whatever is behind it. That makes a filtered alias look like access control, which gets, clones and `_alias` calls then go around. Here a key needs both the name and the index. It costs a pattern that covers both, such as `items*`. In return no alias, whoever made it, widens anything, and the rule for changing aliases is simple.

@@ -433,6 +433,33 @@ class AccessIT {
         }
 
         @Test
+        void aRevocationCancelsTheKeysJobsUnlessItKeepsThem() {
+            JsonNode key = admin.makeKey(role("j-*", "all"), "").ok();
+            Sender j = admin.holding(key);
+            j.send("POST /j-items/_bulk?refresh", "{'index':{}}\n{'n':1}\n".repeat(500))
+                    .ok();
+            String task = "GET /_tasks/"
+                    + j.send(
+                                    "POST /j-items/_delete_by_query?wait_for_completion=false&requests_per_second=2&scroll_size=1",
+                                    "{'query':{'match_all':{}}}")
+                            .ok()
+                            .path("task")
+                            .asText();
+            String ids = "'ids':[" + key.path("id") + "]";
+
+            admin.send("DELETE /_security/api_key", "{" + ids + ",'keep_jobs':true}")
+                    .ok();
+            int deleted = admin.send(task).ok().at("/task/status/deleted").asInt();
+            eventually(() -> assertThat(admin.send(task).ok().at("/task/status/deleted").asInt())
+                    .isGreaterThan(deleted + 5));
+
+            admin.send("DELETE /_security/api_key", "{" + ids + "}").ok();
+            JsonNode ended = admin.send(task + "?wait_for_completion&timeout=20s").ok();
+            assertThat(ended.at("/task/cancelled").asBoolean()).isTrue();
+            assertThat(ended.at("/response/deleted").asInt()).isBetween(1, 499);
+        }
+
+        @Test
         void openSearchsClientTakesAKeyAsAPassword() throws IOException {
             JsonNode key = admin.makeKey(role("a-*", "read"), "").ok();
             var connections = PoolingAsyncClientConnectionManagerBuilder.create()
@@ -575,6 +602,10 @@ class AccessIT {
             m.send("PUT /m-other", "{'name':'" + SECRET + "'}");
             m.send("GET /b-live/_doc/" + SECRET);
             m.send("POST /_bulk", "{'index':{'_index':'b-live'}}\n{'name':'" + SECRET + "'}\n");
+            for (String secret : List.of("api_key", "encoded"))
+                assertThat(admin.send("DELETE /_security/api_key", "{'ids':[" + key.path(secret) + "]}")
+                                .status())
+                        .isEqualTo(400);
             m.send("DELETE /m-items").ok();
 
             eventually(() -> {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiresMillis 0 for never
  * @param revokedMillis 0 if it has not been
  * @param maxStalenessMillis if over 10 s, how old a list of keys may be for a node to go on accepting it
+ * @param cancelsJobs whether its revocation ends the jobs that it has started
  */
 public record ApiKey(
         @Tag(1) String id,
@@ -23,7 +24,8 @@ public record ApiKey(
         @Tag(7) long createdMillis,
         @Tag(8) long expiresMillis,
         @Tag(9) long revokedMillis,
-        @Tag(10) long maxStalenessMillis) {
+        @Tag(10) long maxStalenessMillis,
+        @Tag(11) boolean cancelsJobs) {
     /** Its tags, lengths and times. */
     private static final int FIXED_BYTES = 40;
 
@@ -43,7 +45,8 @@ public record ApiKey(
                 isRevoked() ? revokedMillis : Long.MAX_VALUE, expiresMillis == 0 ? Long.MAX_VALUE : expiresMillis);
     }
 
-    ApiKey revokedAt(long nowMillis) {
+    /** A second revocation can still cancel the jobs that the first has kept. */
+    ApiKey revokedAt(long nowMillis, boolean keepsJobs) {
         return new ApiKey(
                 id,
                 name,
@@ -53,8 +56,9 @@ public record ApiKey(
                 metadata,
                 createdMillis,
                 expiresMillis,
-                Math.max(1, nowMillis),
-                maxStalenessMillis);
+                isRevoked() ? revokedMillis : Math.max(1, nowMillis),
+                maxStalenessMillis,
+ cancelsJobs || !keepsJobs);
     }
 
     /** About what it takes in the catalog. */

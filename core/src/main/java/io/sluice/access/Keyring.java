@@ -98,11 +98,11 @@ public record Keyring(@Tag(1) List<ApiKey> keys, @Tag(2) List<NamedRole> roles) 
     }
 
     /** Revokes those keys and their offspring, which whoever stole one may have made. It needs no room. */
-    public Keyring revoking(Collection<ApiKey> chosen, long nowMillis) {
+    public Keyring revoking(Collection<ApiKey> chosen, long nowMillis, boolean keepsJobs) {
         Set<ApiKey> ending = new HashSet<>(withOffspring(chosen));
         return new Keyring(
                 keys.stream()
-                        .map(key -> ending.contains(key) && !key.isRevoked() ? key.revokedAt(nowMillis) : key)
+                        .map(key -> ending.contains(key) ? key.revokedAt(nowMillis, keepsJobs) : key)
                         .toList(),
                 roles);
     }

@@ -86,7 +86,7 @@ final class KeyringTest {
             line.add(order("{'cluster':['all']}", 0).carryOut(KeySecret.random(random), maker, ADMIN, keys, 1));
             keys = keys.with(line.getLast(), true);
         }
-        Keyring revoked = keys.revoking(List.of(line.get(1)), 2);
+        Keyring revoked = keys.revoking(List.of(line.get(1)), 2, false);
 
         assertThat(line.stream().map(key -> revoked.key(key.id()).isRevoked()))
                 .containsExactly(false, true, true, true, true);
@@ -118,7 +118,7 @@ final class KeyringTest {
                 })
                 .hasMessageContaining("the cluster's keys");
         int most = keys[0].keys().size();
-        Keyring revoked = keys[0].revoking(keys[0].keys(), 2);
+        Keyring revoked = keys[0].revoking(keys[0].keys(), 2, false);
 
         assertThat(revoked.with(large("admin", 3), true).keys()).hasSize(most);
         assertThat(revoked.with(large("admin", 8 * DAY), true).keys()).hasSize(1);
@@ -132,7 +132,7 @@ final class KeyringTest {
         Keyring base =
                 new Keyring(List.of(kept, revoked, large("admin", 1)), List.of(role, new NamedRole("gone", "{}")));
         Keyring next = new Keyring(
-                List.of(kept, revoked.revokedAt(2), large("admin", 2)), List.of(role, new NamedRole("new", "{}")));
+                List.of(kept, revoked.revokedAt(2, false), large("admin", 2)), List.of(role, new NamedRole("new", "{}")));
         KeyringChange change = KeyringChange.between(base, next);
 
         assertThat(change.keys()).hasSize(2);
@@ -141,7 +141,7 @@ final class KeyringTest {
     }
 
     private ApiKey large(String maker, long nowMillis) {
-        return new ApiKey(KeySecret.random(random).id(), "k", maker, "", "x".repeat(10_000), "{}", nowMillis, 0, 0, 0);
+        return new ApiKey(KeySecret.random(random).id(), "k", maker, "", "x".repeat(10_000), "{}", nowMillis, 0, 0, 0, false);
     }
 
     private static KeyOrder order(String role, long maxStalenessMillis) {

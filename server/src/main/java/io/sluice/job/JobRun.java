@@ -1,6 +1,7 @@
 package io.sluice.job;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.ApiKey;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.CatalogService;
 import io.sluice.error.SluiceException;
@@ -32,6 +33,7 @@ public final class JobRun {
     static final long WAKE_MILLIS = 50;
 
     private final JobStore store;
+    private final CatalogService catalogs;
     private final JobRecord.Runner self;
     private final boolean resumed;
     private final JobFence fence;
@@ -51,6 +53,7 @@ public final class JobRun {
         this.progress = record.value().progress();
         this.confirmed = before;
         this.store = store.onlyWhile(() -> !over);
+        this.catalogs = catalogs;
         this.fence = new JobFence(catalogs, this, resumed);
     }
 
@@ -185,12 +188,30 @@ public final class JobRun {
     void keepRecord() {
         try {
             for (sleep(SAVE_MILLIS); !over; sleep(SAVE_MILLIS)) {
+                if (hasLostItsKey()) cancel();
                 if (unsaved) write(null);
                 else if (confirmed.ageMillis() > LOOK_MILLIS) look();
             }
         } catch (CancellationException | CorruptDataException _) {
             stop();
         }
+    }
+
+    /** The runner looks, and not whoever revokes, since a job may be stored or resumed just after that. */
+    private boolean hasLostItsKey() {
+        ApiKey key = catalogs.current()
+                .extensions()
+                .keyring()
+                .key(known.value().label().caller().user());
+        return key != null && key.cancelsJobs() && !wishes().cancelled();
+    }
+
+    private void cancel() {
+        requireLease();
+        exchange(() -> store.update(
+                known,
+                job -> job.runner().equals(self),
+                job -> job.with(new JobRecord.Wishes(job.wishes().rate(), true))));
     }
 
     Set<String> storedParts() {

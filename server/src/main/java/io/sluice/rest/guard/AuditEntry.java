@@ -30,7 +30,7 @@ public final class AuditEntry {
             new SourceFilter(true, words("""
                     name id ids username owner expiration max_staleness role_descriptors cluster indices index alias aliases
                     actions source.index dest.index rename_pattern rename_replacement to level persistent transient commands
-                    leader_index"""), words("*.filter *routing *.metadata *.description"));
+                    leader_index keep_jobs"""), words("*.filter *routing *.metadata *.description"));
 
     private static final SourceFilter OF_ANSWER = new SourceFilter(
             true, words("id task acknowledged created updated deleted invalidated_api_keys"), List.of());

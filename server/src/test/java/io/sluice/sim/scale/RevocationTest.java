@@ -151,7 +151,7 @@ final class RevocationTest {
     }
 
     private static ApiKey key(String id, Duration maxStaleness) {
-        return new ApiKey(id, id, "admin", "", "{}", "{}", 1, 0, 0, maxStaleness.toMillis());
+        return new ApiKey(id, id, "admin", "", "{}", "{}", 1, 0, 0, maxStaleness.toMillis(), false);
     }
 
     private static CompletableFuture<Long> change(ElectedNode through, UnaryOperator<Keyring> change) {
@@ -160,7 +160,7 @@ final class RevocationTest {
     }
 
     private void revoke(ElectedNode through, String id) {
-        var _ = change(through, keys -> keys.revoking(List.of(keys.key(id)), 1)).thenRun(() -> {
+        var _ = change(through, keys -> keys.revoking(List.of(keys.key(id)), 1, false)).thenRun(() -> {
             refusedFrom.merge(id, cluster.world.now(), Math::min);
             acknowledged++;
         });

@@ -167,17 +167,22 @@ record KeyEndpoints(KeyringEditor keyring) {
                 body.text("username"),
                 body.flag("owner", false));
         if (body.get("ids") != null && body.get("id") != null) throw body.error("takes [ids] or [id], not both");
+        boolean keepsJobs = body.flag("keep_jobs", false);
         body.finish();
         // A script's empty list must not revoke every key.
         if (choice.ids().isEmpty() && (namesIds || (choice.name() == null && choice.maker() == null && !choice.own())))
             throw body.error("needs some [ids], a [name], a [username] or [owner]");
+        // Whoever pastes the leaked key itself must not get a 200, nor have it copied into the audit log.
+        if (!choice.ids().stream().allMatch(KeySecret::isId))
+            throw body.invalid(
+                    "ids", "takes only ids, such as [key-3fa1c2d4e5b60718]. GET /_security/_authenticate shows a key's id");
         AtomicReference<List<ApiKey>> found = new AtomicReference<>(List.of());
         return keyring.editEverywhere(
                 request,
                 keys -> {
                     List<ApiKey> chosen = choice.among(keys, request.user());
                     found.set(keys.withOffspring(chosen));
-                    return keys.revoking(chosen, System.currentTimeMillis());
+                    return keys.revoking(chosen, System.currentTimeMillis(), keepsJobs);
                 },
                 () -> revoked(choice.ids(), Objects.requireNonNull(found.get())));
     }
