@@ -61,6 +61,7 @@ public final class Comparison {
                 comparison.run();
                 comparison.runVariants();
                 comparison.runFinding();
+                comparison.runRentals();
                 comparison.differences.forEach(System.out::println);
                 requests += comparison.requests;
                 refused += comparison.refusedByBoth;
@@ -217,6 +218,30 @@ public final class Comparison {
                     () -> object("update", object("_id", "d" + dice.between(0, DOCUMENTS - 1))) + "\n"
                             + object("doc", finding.change())));
             for (int i = 0; i < 50; i++) compare("POST", SEARCH, finding.steadySearch());
+        } finally {
+            compare("DELETE", "", null);
+        }
+    }
+
+    private void runRentals() throws Exception {
+        var rentals = new RandomRentals(dice);
+        ObjectNode settings = object("number_of_shards", dice.between(1, 3), "number_of_replicas", 0);
+        compare("PUT", "", object("settings", settings, "mappings", Dice.json(RandomRentals.MAPPINGS)));
+        try {
+            bulk(IntStream.range(0, 3 * DOCUMENTS)
+                    .mapToObj(n -> object("index", object("_id", "d" + n)) + "\n" + rentals.rental(n))
+                    .toList());
+            compare("GET", "/_mapping", null);
+            for (int i = 0; i < 150; i++) compare("POST", SEARCH, rentals.scoredSearch());
+            for (int round = 0; round < 3; round++) {
+                bulk(dice.some(
+                        40,
+                        80,
+                        () -> object("update", object("_id", "d" + dice.between(0, DOCUMENTS - 1))) + "\n"
+                                + object("doc", rentals.change())));
+                if (round == 2) compare("POST", "/_forcemerge?max_num_segments=1", null);
+                for (int i = 0; i < 50; i++) compare("POST", SEARCH, rentals.unscoredSearch());
+            }
         } finally {
             compare("DELETE", "", null);
         }

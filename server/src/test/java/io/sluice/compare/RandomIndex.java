@@ -30,6 +30,17 @@ public record RandomIndex(
         };
     }
 
+    /** One with the types and queries of feature level 3. */
+    public static RandomIndex ofRentals(long seed) {
+        var rentals = new RandomRentals(new Dice(seed));
+        return new RandomIndex(
+                object("corrected", "0.6"),
+                Dice.json(RandomRentals.MAPPINGS),
+                rentals::rental,
+                _ -> rentals.change(),
+                List.of(rentals::search));
+    }
+
     private static RandomIndex catalog(Dice dice) {
         var catalog = new RandomCatalog(dice);
         var searches = new RandomSearches(dice);

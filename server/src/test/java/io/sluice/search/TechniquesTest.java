@@ -108,6 +108,12 @@ class TechniquesTest {
         check(seed, RandomWords.of(seed), true, root);
     }
 
+    @ParameterizedTest
+    @MethodSource("seedsOfWords")
+    void soAreThoseOfRangesShapesAndNearness(long seed, @TempDir Path root) throws IOException {
+        check(seed, RandomIndex.ofRentals(seed), true, root);
+    }
+
     private void check(long seed, RandomIndex generated, boolean shop, Path root) throws IOException {
         dice = new Dice(~seed);
         index = generated;
