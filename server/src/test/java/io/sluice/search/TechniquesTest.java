@@ -111,7 +111,7 @@ class TechniquesTest {
     @ParameterizedTest
     @MethodSource("seedsOfWords")
     void soAreThoseOfRangesShapesAndNearness(long seed, @TempDir Path root) throws IOException {
-        check(seed, RandomIndex.ofRentals(seed), true, root);
+        check(seed, RandomIndex.ofRentals(seed), seed % 12 != 0, root);
     }
 
     private void check(long seed, RandomIndex generated, boolean shop, Path root) throws IOException {

@@ -100,18 +100,20 @@ class FeedSpreadTest {
         cluster.run(ofMinutes(1));
     }
 
-    @Test
-    void aNewControllerGoesOnWithIt() {
-        feed(5, 0);
+    @ParameterizedTest
+    @CsvSource({"0,4", "0.05,3"})
+    void aNewControllerGoesOnWithIt(double searched, int writers) {
+        feed(5, searched);
         cluster.run(ofSeconds(20));
-        cluster.invariant = () -> assertThat(cluster.writers()).hasSize(4);
+        cluster.invariant = () -> assertThat(cluster.writers()).hasSize(writers);
         cluster.elect(PlannedCluster.name(3), cluster.layout());
         cluster.run(ofMinutes(1));
     }
 
-    @Test
-    void aLostNodeOrControllerLeavesEveryShardAPrimaryAndAllAreGatheredInTheEnd() {
-        feed(5, 0);
+    @ParameterizedTest
+    @CsvSource({"0,4", "0.05,3"})
+    void aLostNodeOrControllerLeavesEveryShardAPrimaryAndAllAreGatheredInTheEnd(double searched, int writers) {
+        feed(5, searched);
         cluster.run(ofSeconds(20));
         String lost = PlannedCluster.name(2);
         cluster.kill(lost);
@@ -121,8 +123,8 @@ class FeedSpreadTest {
         cluster.start(lost);
         cluster.elect(PlannedCluster.name(1), cluster.layout());
         cluster.run(ofMinutes(1));
-        assertThat(cluster.writers()).hasSize(4);
-        feed(0, 0);
+        assertThat(cluster.writers()).hasSize(writers);
+        feed(0, searched);
         cluster.run(ofMinutes(1));
         assertThat(cluster.writers()).hasSize(1);
     }

@@ -122,6 +122,26 @@ final class CheckedInputTest {
         assertThat(in.readByte(5)).isEqualTo(plain[5]);
     }
 
+    /** Such reads are served straight from the window, which a failed read has just filled with damaged bytes. */
+    @Test
+    void shortRunsOfBytesAreRightOrRefusedInAnyOrder() throws IOException {
+        byte[] plain = randomBytes(2_000);
+        byte[] sealed = seal(plain);
+        CheckedInput in = (CheckedInput) SealedBlocks.open(input(sealed), plain.length, SALT);
+        sealed[600] ^= 1;
+        for (int round = 0; round < 3_000; round++) {
+            byte[] run = new byte[1 + random.nextInt(30)];
+            int at = random.nextInt(plain.length - run.length);
+            if (at + run.length > 508 && at < 2 * 508) {
+                assertThatThrownBy(() -> in.readBytes(at, run, 0, run.length))
+                        .isInstanceOf(CorruptIndexException.class);
+            } else {
+                in.readBytes(at, run, 0, run.length);
+                assertThat(run).isEqualTo(Arrays.copyOfRange(plain, at, at + run.length));
+            }
+        }
+    }
+
     /** As when a disk loses a write, or puts it in the wrong place. */
     @Test
     void aWholeBlockFromElsewhereIsDamage() throws IOException {
