@@ -41,7 +41,7 @@ Two clusters that followed each other once undid a change of a script, by taking
 | Model | Bounds | States | Rules that each fail a check when removed |
 |---|---|---|---|
 | `region-follow.pml` | Three writes, a failover on each side, cleanup at any moment, one forced promotion | 547,000 | 9 |
-| `region-promote.pml` | Two writes, two promotions of either kind from either side, one failover | 286,000 | 7 |
+| `region-promote.pml` | Three writes, two promotions of either kind from either side, one failover | 697,000 | 7 |
 
 The first model once ran its three parts together, and was stopped at 33 million states. They share nothing but what they read, so each now runs beside the leader alone.
 

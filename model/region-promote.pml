@@ -6,7 +6,7 @@
  * then only now and then. An operator may ask either region to promote at any moment, also while the other is halfway
  * through. A set of writes is a bit mask. Each BREAK_ flag removes one rule.
  */
-#define WRITES     2
+#define WRITES     3
 #define PROMOTIONS 2
 #define FAILOVERS  1
 

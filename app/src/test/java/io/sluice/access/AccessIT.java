@@ -450,11 +450,13 @@ class AccessIT {
             admin.send("DELETE /_security/api_key", "{" + ids + ",'keep_jobs':true}")
                     .ok();
             int deleted = admin.send(task).ok().at("/task/status/deleted").asInt();
-            eventually(() -> assertThat(admin.send(task).ok().at("/task/status/deleted").asInt())
+            eventually(() -> assertThat(
+                            admin.send(task).ok().at("/task/status/deleted").asInt())
                     .isGreaterThan(deleted + 5));
 
             admin.send("DELETE /_security/api_key", "{" + ids + "}").ok();
-            JsonNode ended = admin.send(task + "?wait_for_completion&timeout=20s").ok();
+            JsonNode ended =
+                    admin.send(task + "?wait_for_completion&timeout=20s").ok();
             assertThat(ended.at("/task/cancelled").asBoolean()).isTrue();
             assertThat(ended.at("/response/deleted").asInt()).isBetween(1, 499);
         }

@@ -58,7 +58,7 @@ public record ApiKey(
                 expiresMillis,
                 isRevoked() ? revokedMillis : Math.max(1, nowMillis),
                 maxStalenessMillis,
- cancelsJobs || !keepsJobs);
+                cancelsJobs || !keepsJobs);
     }
 
     /** About what it takes in the catalog. */

@@ -41,7 +41,8 @@ public record KeyOrder(
                 nowMillis,
                 expiry(parent == null ? 0 : parent.expiresMillis(), nowMillis),
                 0,
-                maxStalenessMillis, false);
+                maxStalenessMillis,
+                false);
     }
 
     private long expiry(long makersMillis, long nowMillis) {

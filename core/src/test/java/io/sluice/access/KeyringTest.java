@@ -132,7 +132,8 @@ final class KeyringTest {
         Keyring base =
                 new Keyring(List.of(kept, revoked, large("admin", 1)), List.of(role, new NamedRole("gone", "{}")));
         Keyring next = new Keyring(
-                List.of(kept, revoked.revokedAt(2, false), large("admin", 2)), List.of(role, new NamedRole("new", "{}")));
+                List.of(kept, revoked.revokedAt(2, false), large("admin", 2)),
+                List.of(role, new NamedRole("new", "{}")));
         KeyringChange change = KeyringChange.between(base, next);
 
         assertThat(change.keys()).hasSize(2);
@@ -141,7 +142,8 @@ final class KeyringTest {
     }
 
     private ApiKey large(String maker, long nowMillis) {
-        return new ApiKey(KeySecret.random(random).id(), "k", maker, "", "x".repeat(10_000), "{}", nowMillis, 0, 0, 0, false);
+        return new ApiKey(
+                KeySecret.random(random).id(), "k", maker, "", "x".repeat(10_000), "{}", nowMillis, 0, 0, 0, false);
     }
 
     private static KeyOrder order(String role, long maxStalenessMillis) {

@@ -25,7 +25,8 @@ record RandomRentals(Dice dice) {
                 "tags": {"type": "keyword"}, "needed": {"type": "integer"}, "area": {"type": "geo_shape"}}}}}""";
 
     private static final List<String> RANGES = List.of("guests", "nights", "price", "weight", "open", "net");
-    private static final List<String> WORDS = List.of("the", "boat", "boats", "board", "bike", "tent", "van", "red", "old");
+    private static final List<String> WORDS =
+            List.of("the", "boat", "boats", "board", "bike", "tent", "van", "red", "old");
 
     ObjectNode rental(int n) {
         ObjectNode rental = object(
@@ -58,7 +59,8 @@ record RandomRentals(Dice dice) {
 
     /** Numbers and dates change in place. A count of words must not, even if its text is a number. */
     ObjectNode change() {
-        String field = dice.pick("needed", "needed", "share", "listed", "listed", "length", "place", dice.among(RANGES));
+        String field =
+                dice.pick("needed", "needed", "share", "listed", "listed", "length", "place", dice.among(RANGES));
         // An object would be merged with the old one.
         return object(field, RANGES.contains(field) ? List.of(value(field)) : value(field));
     }
@@ -78,8 +80,10 @@ record RandomRentals(Dice dice) {
     private ObjectNode span(String field) {
         int first = dice.between(0, 30);
         return object(
-                dice.pick("gte", "gte", "gt"), dice.oneIn(8) ? null : end(field, first),
-                dice.pick("lte", "lte", "lt"), end(field, first + dice.between(2, 12)));
+                dice.pick("gte", "gte", "gt"),
+                dice.oneIn(8) ? null : end(field, first),
+                dice.pick("lte", "lte", "lt"),
+                end(field, first + dice.between(2, 12)));
     }
 
     private Object end(String field, int step) {
@@ -101,7 +105,8 @@ record RandomRentals(Dice dice) {
         int north = dice.between(0, 30);
         return switch (dice.between(0, 5)) {
             case 0 -> object("type", "point", "coordinates", corner(east, north));
-            case 1 -> object("type", "linestring", "coordinates", List.of(corner(east, north), corner(north, east + 1)));
+            case 1 ->
+                object("type", "linestring", "coordinates", List.of(corner(east, north), corner(north, east + 1)));
             default -> region(dice.between(1, 15));
         };
     }
@@ -128,7 +133,8 @@ record RandomRentals(Dice dice) {
     ObjectNode search() {
         ObjectNode search = unscoredSearch();
         if (!dice.oneIn(3)) search.remove("sort");
-        return search.put("size", dice.pick(0, 1, 5, 30)).setAll(object("track_total_hits", dice.maybe(true, false, 20)));
+        return search.put("size", dice.pick(0, 1, 5, 30))
+                .setAll(object("track_total_hits", dice.maybe(true, false, 20)));
     }
 
     ObjectNode scoredSearch() {
@@ -138,34 +144,52 @@ record RandomRentals(Dice dice) {
     ObjectNode unscoredSearch() {
         String number = dice.pick("title.words", "length", "needed");
         return object(
-                "query", query(2),
-                "post_filter", dice.oneIn(6) ? filter() : null,
-                "size", 30,
-                "_source", false,
-                "sort", dice.pick(List.of("n"), List.of(object(dice.pick("length", "title.words"), "desc"), "n")),
+                "query",
+                query(2),
+                "post_filter",
+                dice.oneIn(6) ? filter() : null,
+                "size",
+                30,
+                "_source",
+                false,
+                "sort",
+                dice.pick(List.of("n"), List.of(object(dice.pick("length", "title.words"), "desc"), "n")),
                 "aggs",
-                        dice.maybe(object(
-                                "counts", clause("terms", "field", number, "size", 50),
-                                "kinds", clause("filters", "filters", dice.some(1, 3, this::filter)))));
+                dice.maybe(object(
+                        "counts", clause("terms", "field", number, "size", 50),
+                        "kinds", clause("filters", "filters", dice.some(1, 3, this::filter)))));
     }
 
     private ObjectNode query(int depth) {
         if (depth == 0 || dice.oneIn(3)) return dice.pick(text(), text(), nearness(""), termsSet(""), filter());
         Supplier<ObjectNode> inner = () -> query(depth - 1);
-        ObjectNode ofOffer = dice.pick(nearness("offers."), termsSet("offers."), range("offers.", "guests"), area("offers.area"));
+        ObjectNode ofOffer =
+                dice.pick(nearness("offers."), termsSet("offers."), range("offers.", "guests"), area("offers.area"));
         return switch (dice.between(0, 7)) {
             case 0 -> clause("nested", "path", "offers", "query", ofOffer, "score_mode", dice.maybe("max", "sum"));
             case 1 -> clause("dis_max", "queries", dice.some(2, 2, inner), "tie_breaker", dice.maybe(0.3));
-            case 2 -> clause("function_score", "query", inner.get(), "field_value_factor", object("field", "n", "modifier", "ln2p"));
+            case 2 ->
+                clause(
+                        "function_score",
+                        "query",
+                        inner.get(),
+                        "field_value_factor",
+                        object("field", "n", "modifier", "ln2p"));
             default ->
                 clause(
                         "bool",
-                        "must", dice.some(0, 1, inner),
-                        "should", dice.some(1, 2, () -> dice.pick(nearness(""), inner.get())),
-                        "filter", dice.some(0, 1, this::filter),
-                        "must_not", dice.oneIn(5) ? filter() : null,
-                        "minimum_should_match", dice.oneIn(8) ? 1 : null,
-                        "boost", dice.maybe(2.5));
+                        "must",
+                        dice.some(0, 1, inner),
+                        "should",
+                        dice.some(1, 2, () -> dice.pick(nearness(""), inner.get())),
+                        "filter",
+                        dice.some(0, 1, this::filter),
+                        "must_not",
+                        dice.oneIn(5) ? filter() : null,
+                        "minimum_should_match",
+                        dice.oneIn(8) ? 1 : null,
+                        "boost",
+                        dice.maybe(2.5));
         };
     }
 
@@ -176,20 +200,41 @@ record RandomRentals(Dice dice) {
             case 0 ->
                 clause(
                         "multi_match",
-                        "query", typed,
-                        "type", "bool_prefix",
-                        "fields", List.of("typed", "typed._2gram", "typed._3gram"),
-                        "operator", dice.maybe("and"));
-            case 1 -> on("match", dice.pick("plain", "title", "typed._2gram"), "query", words(1, 3), "operator", dice.maybe("and"));
-            case 2 -> clause("constant_score", "filter", clause("match_phrase_prefix", dice.pick("typed", "plain"), typed));
-            case 3 -> clause("constant_score", "filter", clause("match_phrase", dice.pick("typed", "plain"), words(2, 3)));
+                        "query",
+                        typed,
+                        "type",
+                        "bool_prefix",
+                        "fields",
+                        List.of("typed", "typed._2gram", "typed._3gram"),
+                        "operator",
+                        dice.maybe("and"));
+            case 1 ->
+                on(
+                        "match",
+                        dice.pick("plain", "title", "typed._2gram"),
+                        "query",
+                        words(1, 3),
+                        "operator",
+                        dice.maybe("and"));
+            case 2 ->
+                clause("constant_score", "filter", clause("match_phrase_prefix", dice.pick("typed", "plain"), typed));
+            case 3 ->
+                clause("constant_score", "filter", clause("match_phrase", dice.pick("typed", "plain"), words(2, 3)));
             default ->
                 clause(
                         "combined_fields",
-                        "query", words(1, 3),
-                        "fields", dice.pick(List.of("title^3", "about"), List.of("title^1.7", "about^1.1", "note"), List.of("title^2", "about", "note^4"), List.of("note")),
-                        "operator", dice.maybe("and"),
-                        "boost", dice.maybe(0.5));
+                        "query",
+                        words(1, 3),
+                        "fields",
+                        dice.pick(
+                                List.of("title^3", "about"),
+                                List.of("title^1.7", "about^1.1", "note"),
+                                List.of("title^2", "about", "note^4"),
+                                List.of("note")),
+                        "operator",
+                        dice.maybe("and"),
+                        "boost",
+                        dice.maybe(0.5));
         };
     }
 
@@ -197,10 +242,14 @@ record RandomRentals(Dice dice) {
         boolean byPlace = path.isEmpty() && dice.oneIn(2);
         return clause(
                 "distance_feature",
-                "field", byPlace ? "place" : path + "listed",
-                "origin", value(byPlace ? "place" : "listed"),
-                "pivot", byPlace ? dice.pick("2km", "100km") : dice.pick("3h", "7d"),
-                "boost", dice.maybe(0.25, 8));
+                "field",
+                byPlace ? "place" : path + "listed",
+                "origin",
+                value(byPlace ? "place" : "listed"),
+                "pivot",
+                byPlace ? dice.pick("2km", "100km") : dice.pick("3h", "7d"),
+                "boost",
+                dice.maybe(0.25, 8));
     }
 
     private ObjectNode termsSet(String path) {
@@ -209,9 +258,12 @@ record RandomRentals(Dice dice) {
         return on(
                 "terms_set",
                 path + "tags",
-                "terms", dice.some(1, dice.pick(4, 12), this::word).stream().distinct().toList(),
-                "minimum_should_match_script", byScript ? script : null,
-                "minimum_should_match_field", byScript ? null : path.isEmpty() ? dice.pick("needed", "needed", "length") : path + "needed");
+                "terms",
+                dice.some(1, dice.pick(4, 12), this::word).stream().distinct().toList(),
+                "minimum_should_match_script",
+                byScript ? script : null,
+                "minimum_should_match_field",
+                byScript ? null : path.isEmpty() ? dice.pick("needed", "needed", "length") : path + "needed");
     }
 
     private ObjectNode filter() {
@@ -227,11 +279,18 @@ record RandomRentals(Dice dice) {
     }
 
     private ObjectNode range(String path, String field) {
-        return clause("range", path + field, span(field).put("relation", dice.pick("intersects", "within", "contains")));
+        return clause(
+                "range", path + field, span(field).put("relation", dice.pick("intersects", "within", "contains")));
     }
 
     private ObjectNode area(String field) {
         String relation = dice.pick("intersects", "within", "contains", "disjoint");
-        return on("geo_shape", field, "shape", region(relation.equals("contains") ? 1 : dice.between(5, 25)), "relation", relation);
+        return on(
+                "geo_shape",
+                field,
+                "shape",
+                region(relation.equals("contains") ? 1 : dice.between(5, 25)),
+                "relation",
+                relation);
     }
 }

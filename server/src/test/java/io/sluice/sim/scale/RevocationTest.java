@@ -160,10 +160,11 @@ final class RevocationTest {
     }
 
     private void revoke(ElectedNode through, String id) {
-        var _ = change(through, keys -> keys.revoking(List.of(keys.key(id)), 1, false)).thenRun(() -> {
-            refusedFrom.merge(id, cluster.world.now(), Math::min);
-            acknowledged++;
-        });
+        var _ = change(through, keys -> keys.revoking(List.of(keys.key(id)), 1, false))
+                .thenRun(() -> {
+                    refusedFrom.merge(id, cluster.world.now(), Math::min);
+                    acknowledged++;
+                });
     }
 
     /** At once, with no read of the catalog. */

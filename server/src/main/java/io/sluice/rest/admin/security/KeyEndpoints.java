@@ -175,7 +175,8 @@ record KeyEndpoints(KeyringEditor keyring) {
         // Whoever pastes the leaked key itself must not get a 200, nor have it copied into the audit log.
         if (!choice.ids().stream().allMatch(KeySecret::isId))
             throw body.invalid(
-                    "ids", "takes only ids, such as [key-3fa1c2d4e5b60718]. GET /_security/_authenticate shows a key's id");
+                    "ids",
+                    "takes only ids, such as [key-3fa1c2d4e5b60718]. GET /_security/_authenticate shows a key's id");
         AtomicReference<List<ApiKey>> found = new AtomicReference<>(List.of());
         return keyring.editEverywhere(
                 request,
