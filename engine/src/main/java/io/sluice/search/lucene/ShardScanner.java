@@ -57,6 +57,8 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     /** @param conditions know what the query means in this shard */
     private record Compiled(Conjunction query, Conditions conditions, Condition condition) {}
 
+    private record Rewritten(Query given, Query meaning) {}
+
     final int rank;
     final ShardPlan plan;
     final ShardTermStates termStates;
@@ -64,7 +66,10 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     final SegmentColumns columns;
     final CancellationCheck cancellation;
     private final Map<Query, Query> expansions = new ConcurrentHashMap<>(1);
-    private @Nullable Compiled compiled;
+    /** The last. The planner asks about the scoring clause several times, and then its scorer does. */
+private volatile @Nullable Rewritten rewritten;
+
+private @Nullable Compiled compiled;
     private @Nullable Conjunction listedFor;
     private @Nullable MatchList shortlist;
 
@@ -117,9 +122,14 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
 
     /** Some mistakes show only now, such as boosts that multiply to more than a float holds. No other copy would do better. */
     @Override
+    @SuppressWarnings("ReferenceEquality")
     public Query rewrite(Query query) throws IOException {
+        Rewritten known = rewritten;
+        if (known != null && (query == known.given || query == known.meaning)) return known.meaning;
         try {
-            return super.rewrite(query);
+            Query meaning = super.rewrite(query);
+            rewritten = new Rewritten(query, meaning);
+            return meaning;
         } catch (IllegalArgumentException e) {
             throw SluiceException.illegalArgument("failed to create query: " + e.getMessage());
         }

@@ -1,5 +1,6 @@
 package io.sluice.search.term;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.sluice.query.clause.KnownTerms;
 import io.sluice.query.clause.TermListQuery;
 import io.sluice.search.plan.ShardPlan;
@@ -36,6 +37,10 @@ public final class ShardTermStates {
     /** A search holds each term that it has found, and a suggester may ask for the counts of millions. */
     private static final int MOST_COUNTS_KEPT = 512;
 
+    /** A word is asked for to match, to score and to name an answer. So many are then looked up in each segment only once. */
+    private static final int MOST_TERMS_SHARED = 384;
+
+    private final Map<Term, ShardTerm> found = new ConcurrentHashMap<>();
     private final Map<MultiTermQuery, TermSet> sets = new HashMap<>(0);
     private final AtomicLong counted = new AtomicLong();
     private final AtomicLong unclaimed = new AtomicLong();
@@ -67,7 +72,11 @@ public final class ShardTermStates {
 
     public ShardTerm find(Term term) {
         if (indexTerms.kept != null) plan.onUsed(Cache.TERMS);
-        return new ShardTerm(indexTerms.find(term), fields.get(term.field()), indexTerms.kept, plan);
+        ShardTerm known = found.get(term);
+        if (known != null) return known;
+        known = new ShardTerm(indexTerms.find(term), fields.get(term.field()), indexTerms.kept, plan);
+        if (found.size() < MOST_TERMS_SHARED) found.put(term, known);
+        return known;
     }
 
     /** Stands for the shard, where a wrong guess only costs time. */
@@ -116,9 +125,9 @@ public final class ShardTermStates {
         }
         if (likely.isEmpty()) return null;
         if (counted.incrementAndGet() > MOST_COUNTS_KEPT) return field.count(term.bytes(), likely);
-        ShardTerm found = find(term);
-        found.isOnlyIn(likely);
-        return found.statistics();
+        ShardTerm own = find(term);
+own.isOnlyIn(likely);
+return own.statistics();
     }
 
     /**
