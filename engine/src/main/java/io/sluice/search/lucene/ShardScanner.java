@@ -67,9 +67,9 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     final CancellationCheck cancellation;
     private final Map<Query, Query> expansions = new ConcurrentHashMap<>(1);
     /** The last. The planner asks about the scoring clause several times, and then its scorer does. */
-private volatile @Nullable Rewritten rewritten;
+    private volatile @Nullable Rewritten rewritten;
 
-private @Nullable Compiled compiled;
+    private @Nullable Compiled compiled;
     private @Nullable Conjunction listedFor;
     private @Nullable MatchList shortlist;
 

@@ -1,6 +1,5 @@
 package io.sluice.search.term;
 
-import java.util.concurrent.ConcurrentHashMap;
 import io.sluice.query.clause.KnownTerms;
 import io.sluice.query.clause.TermListQuery;
 import io.sluice.search.plan.ShardPlan;
@@ -11,6 +10,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.apache.lucene.index.IndexReader;
@@ -126,8 +126,8 @@ public final class ShardTermStates {
         if (likely.isEmpty()) return null;
         if (counted.incrementAndGet() > MOST_COUNTS_KEPT) return field.count(term.bytes(), likely);
         ShardTerm own = find(term);
-own.isOnlyIn(likely);
-return own.statistics();
+        own.isOnlyIn(likely);
+        return own.statistics();
     }
 
     /**
