@@ -2,6 +2,7 @@ package io.sluice.replication.follow;
 
 import io.sluice.blob.Hedging;
 import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
 import io.sluice.format.Extent;
 import io.sluice.format.Pointer;
 import io.sluice.memory.MemoryClaim;
@@ -56,9 +57,9 @@ final class SliceFetcher {
 
     private byte[] read(Extent range, BooleanSupplier wanted) {
         long sentAt = node.now();
-        byte[] bytes = node.bucket()
-                .requests(Priority.URGENT, wanted)
-                .hedged(hedging)
+        Requests requests = node.bucket().requests(Priority.URGENT, wanted);
+        // The slow reads are the large ones, which should cross the link from another region only once.
+        byte[] bytes = (node.importHost() == null ? requests.hedged(hedging) : requests)
                 .read(range.key(), range.offset(), Math.toIntExact(range.length()));
         Trace.PACK_GET.tookMillis(node.now() - sentAt);
         return bytes;
