@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.net.InetAddress;
@@ -33,6 +35,10 @@ class PacedAcceptsTest {
             Channel listener = new ServerBootstrap()
                     .group(acceptor, loop)
                     .channel(NioServerSocketChannel.class)
+                    // As with epoll. Java's own sockets accept up to 16 before they pass any on.
+                    .option(
+                            ChannelOption.RECVBUF_ALLOCATOR,
+                            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1))
                     .handler(new PacedAccepts(1))
                     .childHandler(new ChannelInitializer<>() {
                         @Override
