@@ -111,3 +111,17 @@ Both builds then ran side by side, once, on 16 cores each. These are thousandths
 
 Together they are [level with 0.3.0](../docs/performance.md#the-search-box), and **not ahead**. The second has a price where twelve nodes share one machine: loading 200,000 listings took 11 s and not 7, and a whole run took a tenth more CPU.
 A fifth of what the measured window takes is still the compilers'.
+
+## Ready once searches are quick
+
+A new node still replayed 4,096 searches before it was ready, however quick they had become. With three cores or more it is now ready once 256 in a row have averaged 5 ms, and nothing is being built. Its quotes then limit what it gets. We had planned a duty that holds a cold node to a share of its cores, and saw no need for it.
+
+| A search-only node joins, under 200 searches a second. One run each | Replayed | Warming, s | Ready after, s |
+|---|---|---|---|
+| A shard of 1 GB, on six shared cores: before | 4,824 | 11.3 | 16.9 |
+| The same with the change | 842 | 4.3 | 13.7 |
+| A shard of 3.5 GB, on ten quiet cores, with the change | | | **11.2** |
+
+In the second row the worst second's p99 was 27 ms, against about 12 before the node came. In the third, the node did 40% of the searching in its first ten seconds. A rolling restart now moves on while the last node is less warm, and we did not time one under load.
+
+A node that is still warming up used to quote no wait, so full survivors passed it calls. In a zone's return on four nodes, the slowest searches then took 2.5 s. It now quotes eight times what its searches take. We did not time that change by itself.

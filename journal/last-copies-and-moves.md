@@ -42,3 +42,23 @@ A node steps aside after it has lost 0.3 s, and a move costs about 1 s. A writer
 The price is that a truly starved writer keeps its shards about 2 s longer. On 12 nodes, 15 s of that had search p99s of 98 and 303 ms against 29 and 65 before, and one of 2.3 s for acknowledgments. That misses the target, as [it did before](slow-nodes.md#on-real-processes). A starved replica and a stutter met theirs in the same run.
 
 An overload could also eject nodes as it began, since their mean share of the processors was still that of before. A late trip now counts only if the node was not full during it.
+
+## The rows that had never run
+
+`d1d82466` on a quiet machine, with nodes of one core and spells of 20 s, once each. Release 0.5.0 was not run on these rows.
+
+| 8 nodes, about 53% busy | Answered, %: routed, whole-catalog | Their p99s, ms | Before | Verdict |
+|---|---|---|---|---|
+| A starved writer | 100 and 100 | 41 and 70 | 26 and 53 | Met |
+| A writer slow to reach the store | 100 and 100 | 25 and 57 | 26 and 58 | Met. Acknowledgments took up to 5 s until it had handed over |
+| A frozen replica | 99.95 and 99.88 | 200 and 381 | 24 and 46 | **Missed** |
+| Three nodes lost, the moment that a survivor is ready after a restart | 88 and 93 | 1,053 and 1,159 | 24 and 52 | **Missed** |
+| Their return: the worst of five spells | 99.4 and 97.7 | 164 and 425 | | **Missed.** The other four answered all, with a p99.9 under 200 ms |
+
+- What enters a frozen node waits 1 to 2 s for the balancer, which is about 1% of such a spell. The searches that entered elsewhere also missed, at 59 and 214 ms.
+- Without the zone, every survivor's core was full for three seconds, and the waits ended after seven. A node of one core is ready before it is warm.
+- The return's bad spell lasted four seconds, while the returning nodes were still warming up. We did not find what began it.
+
+In the row `ramp`, searches on four nodes rose from 1,600 to 4,700 a second over eight minutes, and the signal added three nodes. **99.8% were answered, and 98.3% in the worst 45 s.** All refusals fell between seconds 180 and 270, before the first added node was ready. In the worst seconds the cores went from under two thirds busy to full, probably for [a marking cycle](late-spells.md#whose-time-it-was). The run was cut off before the fall, so no node was removed.
+
+The row `hot-group` did not finish in its time. The row `sale` ran only with seven nodes on five busy cores, where freshness reached 6.5 s, and that says nothing of a real cluster.

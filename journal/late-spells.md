@@ -16,9 +16,11 @@ We watched runs of `sluice bench sale-day` on four nodes of one core with three 
 | The same with 12 event loops, seconds 11 to 14 | 2,750 | 170 | 900 | The generator's compiler, and the store's |
 | A generator in C, on nodes that were still cold | 4,100 | 1,189 | Under 10 | One node's network thread, with 4,500 connections |
 
-**So there were two causes, and one was the generator.** It shared two cores with the store, and a collection or a compilation put it behind. It then opened thousands of connections, which put it further behind. The benchmark says when its delay passes 100 ms, and such a run is void.
+**So one cause was the generator.** It shared two cores with the store, and a collection or a compilation put it behind. It then opened thousands of connections, which put it further behind. The benchmark says when its delay passes 100 ms, and such a run is void.
 
-The other is real. A client opens a connection for each request that waits. The acceptor hands each to an event loop as a task, and Netty runs tasks for up to a second before it looks at a socket again. While it sets connections up it answers nothing, so each new request needs another connection. That lasts until the clients' pools are full, and one round of the loop then takes seconds.
+The second is real. A client opens a connection for each request that waits. The acceptor hands each to an event loop as a task, and Netty runs tasks for up to a second before it looks at a socket again. While it sets connections up it answers nothing, so each new request needs another connection. That lasts until the clients' pools are full, and one round of the loop then takes seconds.
+
+A third showed once that was mended. Replicas fill their heaps at the same pace, so their first marking cycles come together. On one core a cycle takes a third of it for 3 s, and ends in a pause of 190 ms or more, of which 95% unloads compiled code. That gave two seconds with p99s of 900 and 1,900 ms. We left it: turning the unloading off would keep the classes of scripts for ever, and more cores share the work.
 
 ## The options
 
@@ -37,6 +39,18 @@ These are with the generator in C, at 13,000 searches a second from a standing s
 | Any number | 904; 1,575; 706; 363; 816 | 1,005; 1,349; 891; 794; 880 |
 | 64 | 449; 1,655; 513 | 767; 2,945; 627 |
 | 16 | 538; 517; 406; 571; 497 | 988; 747; 595; 1,058; 611 |
+
+## The result
+
+`sluice bench sale-day --nodes 8 --node-cores 1 --rows overload --warm-up 100s --duration 25s`, once, with both builds side by side on a quiet machine and under the same generator. Its delay was under 8 ms at the p99.
+
+| | Offered a second | Answered a second: routed, whole-catalog | % of the peak | Their p99s, ms | Acknowledgment and freshness p99, ms |
+|---|---|---|---|---|---|
+| Release 0.5.0 | 18,617 | 3,738 and 733 | 74 and 57 | 3,138 and 3,863 | 4,061 and 4,727 |
+| `d1d82466` | 16,748 | 3,351 and 1,373 | **80** and 97 | 201 and 519 | 237 and 1,174 |
+| The target | | | 90 | 250 and 600 | 300 and 1,200 |
+
+No second had a p99 over 790 ms. Routed goodput still misses. Both kinds together had 85%, and 12,000 refusals a second at 45 µs explain 7 points of the rest. Of the searches sent, 27% of routed ones were answered and 33% of whole-catalog ones, so the lower routed limit below may tilt the mix. That was not measured apart.
 
 ## The routed queue
 

@@ -36,6 +36,19 @@ On four real nodes of one core, the first change by itself raised an overload's 
 
 The third change took the mean whole-catalog p99 of a lost zone from 153 to 124 ms, over eight seeds of 24 simulated nodes. Before any change it was 147. With all three, 96 simulated nodes answer every search without a zone, where they answered 89%.
 
+## On real processes
+
+`sluice bench sale-day --nodes 8 --node-cores 1 --rows slow-group`, once, side by side on a quiet machine. Two replicas of one group have two rivals each.
+
+| | At the peak: routed, whole-catalog | At 1.5 times that | Their p99s, ms | The group's healthy nodes are busy, % |
+|---|---|---|---|---|
+| Release 0.5.0 | 3,563 and 891 | 3,518 and 679 | 830 and 1,593 | 90 |
+| `d1d82466` | 4,762 and 1,603 | 3,448 and 1,159 | 705 and 1,178 | 98.5 |
+
+So the group's capacity is used, and 1.7 times the whole-catalog searches are answered. That includes all that has made searches cheaper since the release. **But goodput is 72% of the peak.** Both starved nodes stayed ready for at least ten seconds, and the bad seconds were many. We take it that reading and refusing their own clients used up what they had.
+
+On 32 machines of 8 cores the same build answered 6,640 of 8,000 a second, at p99s of seconds, and there too starved nodes stayed ready.
+
 ## What did not help
 
 In the first three seconds of that simulation, 52% were answered. Trusting a node's level only up to twice the other copies' wait gave 45%, a longer standing queue 51%, and more eager declines 48%.
@@ -50,6 +63,7 @@ A node now reports its processors less its machine's *steal* time, once that is 
 
 ## What stands in the way
 
+- **A starved node keeps its clients in an overload.** It steps aside only if its round trips take four times its mates', and those are slow then too. Its network threads refuse nobody either, unless a round has 48 searches. Its withheld time, or the time that its threads wait for a core, would show it at once. That is the next thing to build.
 - Rivals inside the machine are not counted as withheld time.
 - 300 simulated nodes still refuse a fifth of whole-catalog searches in the six seconds after a zone's loss. The slowest pair is at 100% throughout, with a takeover to do, and ends about a second of work short.
 - An entrance hears of a full group only when a search that it let in has ended. So a sudden sevenfold surge on those noisy hosts has a p99 of 4 s in its first three seconds.
