@@ -24,7 +24,7 @@ final class WaitingServerTest {
                 assertThat(post(client, port, "/_ready")).isEqualTo("503 {\"ready\":false,\"reason\":\"no store\"}");
                 assertThat(post(client, port, "/items/_bulk"))
                         .startsWith("503 ")
-                        .contains("node_not_ready_exception", "no store");
+                        .contains("cluster_manager_not_discovered_exception", "no store");
             }
             assertThat(bindAndRelease(port)).isEqualTo(port);
         } finally {
