@@ -183,10 +183,15 @@ class Drill:
             time.sleep(1)
         raise TimeoutError(f"{verb} was not done in {region.name} within 120 s")
 
-    def promote(self, force, calm):
+    def promote(self, force, calm, mishap=None):
+        """With a mishap, a planned promotion is begun first, and meets that."""
         self.clients.leading = [region.name for region in self.regions]
         new = self.follower
         self.record.add("promoting", side=new.name, forced=force)
+        if mishap:
+            new.in_background("POST", f"{REPLICATION}{INDEX}/_promote")
+            time.sleep(self.draw.uniform(0, 2))
+            mishap()
         verb = "_promote?force=true" if force else "_promote"
         start, answer = self.order(new, "POST", verb)
         until_millis = answer["complete_until_millis"] or 0
@@ -195,6 +200,7 @@ class Drill:
             side=new.name,
             start=start,
             calm=calm,
+            forced=answer["forced"],
             complete_until=until_millis / 1000 - time.time() + time.monotonic(),
             last=[shard["last_seq_no"] for shard in answer["shards"]],
         )
@@ -299,6 +305,29 @@ class Drill:
         old.fault("catalog", None)
         self.follow_back()
 
+    def wiped_switch(self):
+        new = self.follower
+        self.promote(False, False, lambda: self.restart(new, new.nodes(), wipe=True))
+        self.fenced()
+        self.follow_back()
+
+    def cut_switch(self):
+        self.promote(True, False, lambda: cut_link(self.leader))
+        time.sleep(4)
+        cut_link(self.leader, None)
+        self.export_and_follow_back()
+
+    def wiped_force(self):
+        with self.cut():
+            self.restart(self.follower, self.follower.nodes(), wipe=True)
+            self.promote(force=True, calm=False)
+        self.export_and_follow_back()
+
+    def held(self):
+        self.order(self.follower, "POST", "_pause", {})
+        self.merge_for(25)
+        self.order(self.follower, "POST", "_resume", {})
+
     def force(self, faults=nullcontext):
         """The old leader goes on taking writes behind the cut link."""
         with self.cut(), faults():
@@ -327,7 +356,7 @@ class Drill:
         self.export_and_follow_back()
 
 
-ACTS = "calm link nodes hostile away wipe switch rough_switch sleeper unaware force rough_force force_uncut region_lost"
+ACTS = "calm link nodes hostile away wipe switch rough_switch sleeper unaware wiped_switch cut_switch held force wiped_force rough_force force_uncut region_lost"
 
 
 def main():

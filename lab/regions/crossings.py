@@ -13,6 +13,7 @@ import tempfile
 import threading
 import time
 import traceback
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -551,6 +552,42 @@ def a_paused_follower_holds_nothing_at_the_leader(east, west):
     west.ok("POST", REPLICATION + "heavy/_resume", {})
     agree(east, "heavy")
     expect(stored(west) - before[1] < 16 << 20, True, "only the last state was copied")
+
+
+@story
+def a_switch_in_the_middle_of_a_load(east, west):
+    create(east, "fed", {"number_of_shards": 3}, count=0)
+    west.follow("fed")
+
+    def feed(first):
+        saved = []
+        for start in itertools.count(first, 2000):
+            lines = []
+            for key in range(start, start + 2000):
+                document = {"price": key, "title": f"oak sofa {key}"}
+                lines += [{"index": {"_id": str(key)}}, document]
+            status, answer = east.call("POST", "/fed/_bulk", lines)
+            items = [item["index"] for item in answer["items"]] if status == 200 else []
+            saved += [int(item["_id"]) for item in items if item["status"] == 201]
+            if status == 403 or any(item["status"] == 403 for item in items):
+                return saved
+
+    with ThreadPoolExecutor() as pool:
+        feeds = [pool.submit(feed, n * 10**8) for n in range(4)]
+        time.sleep(10)
+        try:
+            promote(west, "fed")
+        except RuntimeError:
+            east.ok("PUT", "/fed/_settings", {"blocks.write": True})
+            raise
+        saved = [key for each in feeds for key in each.result()]
+    west.ok("POST", "/fed/_refresh")
+    for start in range(0, len(saved), 50_000):
+        ids = saved[start : start + 50_000]
+        found = west.ok("POST", "/fed/_count", {"query": {"terms": {"price": ids}}})
+        expect(found["count"], len(ids), f"of {len(saved)} acknowledged documents")
+    east.follow("fed")
+    agree(west, "fed", {"sort": [{"price": "desc"}]})
 
 
 def main():

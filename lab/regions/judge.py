@@ -125,10 +125,10 @@ class Judge:
                 return next(later, {"end": math.inf})
 
             reign = asked | first("promoted") | {"asked": asked["end"]}
-            reign["line"] = reigns[-1]["line"] + asked["forced"]
-            reign["old_fenced"] = (first("fenced") if asked["forced"] else reign)["end"]
+            reign["line"] = reigns[-1]["line"] + reign["forced"]
+            reign["old_fenced"] = (first("fenced") if reign["forced"] else reign)["end"]
             reign["old_follows"] = first("following")["end"]
-            reign["export"] = first("export").get("writes") if asked["forced"] else None
+            reign["export"] = first("export").get("writes") if reign["forced"] else None
             reigns.append(reign)
         return reigns
 
@@ -366,9 +366,22 @@ class Judge:
             rivals = [w for w in new_writes if w["id"] == replay["id"]]
             if "seq_no" in replay:
                 earlier = [w for w in rivals if w["seq_no"] < replay["seq_no"]]
-                self.rule(
-                    "replay_spares_newer_writes", not earlier, replay, earlier[-1:]
+                last = max(earlier, key=lambda write: write["seq_no"], default=None)
+                # The manual's exception: a delete leaves nothing that could refuse a create.
+                spared = last is None or (
+                    replay["verb"] == "create"
+                    and (
+                        last["verb"] == "delete"
+                        or self.may_be_deleted(
+                            self.lines[reign["line"]],
+                            replay["id"],
+                            last["seq_no"],
+                            replay["seq_no"],
+                            replay["end"],
+                        )
+                    )
                 )
+                self.rule("replay_spares_newer_writes", spared, replay, last)
             elif was_refused(replay):
                 unsure = self.unsure[replay["id"]]
                 raced = rivals or any(w["end"] > reign["asked"] for w in unsure)

@@ -107,7 +107,7 @@ def add_to_the_export(events):
 
 def replay_over_a_newer_write(events):
     write = find(events, "write", lambda w: w.get("replayed") and was_refused(w))
-    write |= {"seq_no": 10**9, "term": 1 << 40, "title": ""}
+    write |= {"verb": "index", "seq_no": 10**9, "term": 1 << 40, "title": ""}
 
 
 def refuse_a_replay(events):

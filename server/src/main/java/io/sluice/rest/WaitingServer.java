@@ -36,7 +36,8 @@ public final class WaitingServer implements AutoCloseable {
     }
 
     private static void refuse(HttpServerRequest request, String reason) {
-        RestResponse error = Presentation.PLAIN.render(new SluiceException(503, "cluster_manager_not_discovered_exception", reason));
+        RestResponse error =
+                Presentation.PLAIN.render(new SluiceException(503, "cluster_manager_not_discovered_exception", reason));
         Buffer body = "/_ready".equals(request.path())
                 ? Buffer.buffer(JsonNodeFactory.instance
                         .objectNode()
