@@ -36,14 +36,6 @@ public final class ShardTurns {
 
     private static final long POLL_MILLIS = 20;
 
-    /**
-     * A fiber that wakes so late shows that the node is short of processors. More turns at once then get no more done, and their threads
-     * starve the one that answers the controller.
-     */
-    private static final long LATE_MILLIS = 15;
-
-    private static final int FEWEST_AT_ONCE = 4;
-
     private final Fibers fibers;
     private final Passes passes;
     private final DoubleSupplier perSecond;
@@ -91,7 +83,7 @@ public final class ShardTurns {
     public void end(ShardId shard) {
         unfinished.remove(shard);
         awaited.remove(shard);
-        if (begunAt.remove(shard) != null) room = Math.min(MOST_AT_ONCE, room + 1);
+        if (begunAt.remove(shard) != null) room = Math.min(MOST_AT_ONCE, room + 2);
         awaitedUnderWay.remove(shard);
         CompletableFuture<Boolean> turn = waiting.remove(shard);
         if (turn != null) turn.complete(false);
@@ -126,9 +118,9 @@ public final class ShardTurns {
                 if (awaited.remove(next)) awaitedUnderWay.add(next);
                 Objects.requireNonNull(waiting.remove(next)).complete(true);
             }
-            long sleptAt = fibers.millis();
+
             wake.await(POLL_MILLIS);
-            if (fibers.millis() - sleptAt >= POLL_MILLIS + LATE_MILLIS) room = Math.max(FEWEST_AT_ONCE, room / 2);
+
             double earned = perSecond.getAsDouble() * (double) (fibers.millis() - now) / 1_000;
             credit = Math.max(credit, Math.min(MOST_BESIDE_AWAITED, credit + earned));
         }
@@ -138,12 +130,10 @@ public final class ShardTurns {
     private @Nullable ShardId next(double credit) {
         if (waiting.isEmpty()) return null;
         for (ShardId shard : awaited) {
-            if (waiting.containsKey(shard))
-                return awaitedUnderWay.size() < Math.max(room, MOST_BESIDE_AWAITED * 2) ? shard : null;
+            if (waiting.containsKey(shard)) return awaitedUnderWay.size() < MOST_AT_ONCE ? shard : null;
         }
         int others = begunAt.size() - awaitedUnderWay.size();
-        boolean hasRoom =
-                others < passes.shardsWorth(awaitedUnderWay.isEmpty() ? room : Math.min(room, MOST_BESIDE_AWAITED));
+        boolean hasRoom = others < passes.shardsWorth(awaitedUnderWay.isEmpty() ? room : MOST_BESIDE_AWAITED);
         return hasRoom && credit >= 1 ? waiting.firstEntry().getKey() : null;
     }
 }
