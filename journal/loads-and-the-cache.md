@@ -56,6 +56,15 @@ The last column is from another machine, on which two more clusters were being f
 
 **Long listings meet the target, but for one rate on that machine. Short ones miss it.**
 
+Against release 0.5.0, `304a5b24` finished two rounds while the machine ran the whole test suite, at a load average of 100 to 150. **A load of short listings gained only a tenth there.**
+
+| | The release, µs | `304a5b24`, µs | The release, a second | `304a5b24`, a second |
+|---|---|---|---|---|
+| Load, short | 94; 88 | 81; 82 | 33,582; 34,149 | 38,483; 33,783 |
+| Change, short | 149; 168 | 112; 108 | 23,130; 19,659 | 31,261; 28,268 |
+| Load, long | 572; 567 | 349; 306 | 5,927; 5,880 | 9,461; 10,914 |
+| Change, long | 768; 738 | 383; 303 | 4,471; 4,979 | 9,753; 11,969 |
+
 One shard took 4.8M short listings at 50,600 a second on those four cores, for 71 µs each with its merges. That was one run. Looking for ids was 2.1 µs of it and merging 15, so size changes little.
 
 ## Wrong guesses

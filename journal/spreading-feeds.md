@@ -82,6 +82,9 @@ The same command, with two clusters side by side on eleven cores each. Two more 
 **Neither reached three times the rate, and both missed the searches' 25 ms in two runs of three.** We had expected the write-only row's 18,000. But each of the two writers also had replicas of the other's shards, and answered its own clients from those. A member that only did that used 0.6 of its two cores.
 So a writer of a spread group now quotes 30 ms more, as a node that takes office does, and searches go to the others.
 
+**That last step has not been timed on cores of its own.** On four crowded cores for everything, the two writers then got about 3% of the shard searches, and no answer was wrong. The rate and the p99 of that run mean nothing.
+In it all four primaries were on one node for about 20 s. Probably the starved first writer had stepped aside as a laggard, but we did not keep the logs.
+
 We kept the smaller spread, since searches come first. A group that nobody searches still spreads over all.
 Three times the release's rate is 23,600 a second, which takes about four cores for indexing alone. Two writers of two cores cannot reach that. Three could, with a number of shards that three divides.
 
