@@ -17,15 +17,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pins those that are stored as such, at most one for each holder. {@link CatalogPins} adds the rest.
  * @param access null while there are no keys or roles
+ * @param alone whether the cluster has had just one node since its first index. One that has lost its other nodes is not alone
  */
 public record CatalogExtensions(
         @Tag(value = 1, critical = true) List<Pin> pins,
         @Tag(value = 2, critical = true) List<Attachment> attachments,
         @Tag(value = 9, critical = true) @Nullable Keyring access,
         @Tag(value = 5, critical = true) Following following,
+        @Tag(10) boolean alone,
         UnknownFields unknown) {
     public static final CatalogExtensions NONE =
-            new CatalogExtensions(List.of(), List.of(), null, Following.NONE, UnknownFields.NONE);
+            new CatalogExtensions(List.of(), List.of(), null, Following.NONE, false, UnknownFields.NONE);
 
     private static final int MAX_ATTACHMENTS = 1_000;
 
@@ -48,11 +50,15 @@ public record CatalogExtensions(
     }
 
     private CatalogExtensions withPins(Stream<Pin> next) {
-        return new CatalogExtensions(next.toList(), attachments, access, following, unknown);
+        return new CatalogExtensions(next.toList(), attachments, access, following, alone, unknown);
     }
 
     public CatalogExtensions with(Following next) {
-        return new CatalogExtensions(pins, attachments, access, next, unknown);
+        return new CatalogExtensions(pins, attachments, access, next, alone, unknown);
+    }
+
+    public CatalogExtensions withAlone(boolean next) {
+        return new CatalogExtensions(pins, attachments, access, following, next, unknown);
     }
 
     public Keyring keyring() {
@@ -60,7 +66,8 @@ public record CatalogExtensions(
     }
 
     public CatalogExtensions with(Keyring next) {
-        return new CatalogExtensions(pins, attachments, next.equals(Keyring.EMPTY) ? null : next, following, unknown);
+        return new CatalogExtensions(
+                pins, attachments, next.equals(Keyring.EMPTY) ? null : next, following, alone, unknown);
     }
 
     public @Nullable Attachment attachment(String kind, String name) {
@@ -90,6 +97,6 @@ public record CatalogExtensions(
     }
 
     CatalogExtensions withAttachments(List<Attachment> next) {
-        return new CatalogExtensions(pins, next, access, following, unknown);
+        return new CatalogExtensions(pins, next, access, following, alone, unknown);
     }
 }

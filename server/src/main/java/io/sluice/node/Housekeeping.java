@@ -101,13 +101,16 @@ record Housekeeping(NodeContext node, ClusterMember cluster, CatalogService cata
             int nodes = (int) cluster.layout().nodes().values().stream()
                     .filter(member -> !member.searchOnly())
                     .count();
-            if (!cluster.isController()
-                    || nodes == 0
-                    || ReplicaRange.refitted(catalog.current(), nodes).isEmpty()) continue;
+            if (!cluster.isController() || nodes == 0) continue;
+            boolean hasCompany = nodes > 1 && catalog.current().extensions().alone();
+            if (!hasCompany && ReplicaRange.refitted(catalog.current(), nodes).isEmpty()) continue;
             // If it fails, the next round tries again.
             node.fibers()
                     .waitFor(
-                            catalog.update(latest -> latest.withAll(ReplicaRange.refitted(latest, nodes))),
+                            catalog.update(latest -> (hasCompany
+                                            ? latest.with(latest.extensions().withAlone(false))
+                                            : latest)
+                                    .withAll(ReplicaRange.refitted(latest, nodes))),
                             Fibers.FOREVER);
         }
     }

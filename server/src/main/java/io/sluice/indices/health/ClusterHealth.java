@@ -23,7 +23,9 @@ import java.util.stream.Stream;
 public record ClusterHealth(
         Layout layout, SortedMap<String, NodeStatus> nodes, SortedMap<String, List<ShardHealth>> indices) {
 
-    static ClusterHealth of(ClusterStatus status, List<IndexMetadata> indices) {
+    /** @param wasAlone as the catalog has it, which hears of a second node a little later than the layout */
+    static ClusterHealth of(ClusterStatus status, List<IndexMetadata> indices, boolean wasAlone) {
+        boolean alone = wasAlone && status.layout().nodes().size() == 1;
         Map<String, ShardHealth.NodeShards> nodes = new HashMap<>();
         status.nodes().forEach((name, node) -> nodes.put(name, ShardHealth.NodeShards.of(node)));
         SortedMap<String, List<ShardHealth>> judged = new TreeMap<>();
@@ -31,7 +33,7 @@ public record ClusterHealth(
             judged.put(
                     index.name(),
                     IntStream.range(0, index.shards())
-                            .mapToObj(number -> ShardHealth.judge(index, number, status.layout(), nodes))
+                            .mapToObj(number -> ShardHealth.judge(index, number, status.layout(), nodes, alone))
                             .toList());
         }
         return new ClusterHealth(status.layout(), status.nodes(), judged);

@@ -1,5 +1,6 @@
 package io.sluice.indices.health;
 
+import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.ClusterAdmin;
@@ -30,9 +31,12 @@ public final class HealthWatch {
     }
 
     private CompletableFuture<ClusterHealth> now(IndexExpression indices, List<String> uuids) {
-        return admin.status(uuids)
-                .thenApplyAsync(status -> ClusterHealth.of(status, indices.indices(catalogs.current()))
-                        .whileFilling(catalogs.current()));
+        return admin.status(uuids).thenApplyAsync(status -> {
+            Catalog known = catalogs.current();
+            return ClusterHealth.of(
+                            status, indices.indices(known), known.extensions().alone())
+                    .whileFilling(known);
+        });
     }
 
     /** Completes with the first health that is good enough, or with the last one. Cancelling it ends the watch. */

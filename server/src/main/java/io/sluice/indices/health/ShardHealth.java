@@ -41,7 +41,9 @@ public record ShardHealth(List<WantedCopy> copies, @Nullable PrimaryStatus write
         }
     }
 
-    static ShardHealth judge(IndexMetadata index, int number, Layout layout, Map<String, NodeShards> nodes) {
+    /** @param alone whether no replica is missed, since the cluster has never had a node for one */
+    static ShardHealth judge(
+            IndexMetadata index, int number, Layout layout, Map<String, NodeShards> nodes, boolean alone) {
         ShardId shard = index.shard(number);
         Layout.Assignment orders =
                 layout.shards().getOrDefault(shard, new Layout.Assignment(null, 0, false, List.of(), List.of()));
@@ -73,7 +75,7 @@ public record ShardHealth(List<WantedCopy> copies, @Nullable PrimaryStatus write
                                     copy.status())
                             : copy);
         }
-        while (copies.size() <= index.replicas()) copies.add(judgeCopy(index, number, null, orders, nodes));
+        while (!alone && copies.size() <= index.replicas()) copies.add(judgeCopy(index, number, null, orders, nodes));
         return new ShardHealth(copies, writer, orders.goal().loans());
     }
 

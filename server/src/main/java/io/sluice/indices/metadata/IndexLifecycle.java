@@ -1,6 +1,7 @@
 package io.sluice.indices.metadata;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.IndexMetadata;
@@ -136,7 +137,12 @@ public final class IndexLifecycle implements IndexCreator {
     public Catalog add(Catalog catalog, IndexMetadata index, AliasChanges aliases) {
         Names.checkNewIndex(catalog, index.name());
         checkRoom(catalog, index);
-        return aliases.apply(catalog.with(index));
+        Catalog next = aliases.apply(catalog.with(index));
+        boolean beginsAlone =
+                catalog.indices().isEmpty() && cluster.layout().nodes().size() == 1;
+        return beginsAlone && Formats.atLevel(Formats.TAGGED_LEVEL)
+                ? next.with(next.extensions().withAlone(true))
+                : next;
     }
 
     @Override

@@ -101,7 +101,7 @@ class ClusterHealthTest {
 
     @Test
     void aNodeThatHasHeardFromNoControllerIsRed() {
-        assertThat(ClusterHealth.of(new ClusterStatus(Layout.NONE, nodes), List.of())
+        assertThat(ClusterHealth.of(new ClusterStatus(Layout.NONE, nodes), List.of(), false)
                         .status())
                 .isEqualTo(Status.RED);
     }
@@ -110,7 +110,7 @@ class ClusterHealthTest {
         List<String> loading = Stream.of(replicas).filter("loading"::equals).toList();
         var shards = new TreeMap<>(Map.of(SHARD, new Layout.Assignment("a", 0, handOver, List.of(replicas), loading)));
         return ClusterHealth.of(
-                new ClusterStatus(new Layout(1, 1, "a", new TreeMap<>(), shards), nodes), List.of(INDEX));
+                new ClusterStatus(new Layout(1, 1, "a", new TreeMap<>(), shards), nodes), List.of(INDEX), false);
     }
 
     private static NodeStatus primary(PrimaryState state, boolean serving) {
