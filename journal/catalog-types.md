@@ -63,9 +63,22 @@ These are milliseconds of the whole process's CPU for a request, in three rounds
 
 What the profiles show:
 
-- **`distance_feature`** scores every match, where Lucene narrows a box around the origin as the page fills. For points, distances are 31% of the node's time, and reading values 19%: a field in which some document has two has no column. Batches by themselves gained nothing there (5.5 ms of a search thread before, 5.7 after). The next step is a bound by distance among a scorer's contenders.
+- **`distance_feature`** scores every match, where Lucene narrows a box around the origin as the page fills. For points, distances are 31% of the node's time, and reading values 19%: a field in which some document has two has no column. Batches by themselves gained nothing there (5.5 ms of a search thread before, 5.7 after). [A bound by distance](#skipping-what-is-too-far) came later.
 - **`geo_shape`** reads the triangles of every leaf that its shape cuts. Three quarters of that went into a copy in `CheckedInput` that serves every type of element. A direct way for a few bytes took a search thread from 6.1 ms to 3.4, in a JVM that was warmer too. Beside a rare word, shapes in doc values would spare the rest.
 - **`terms_set`** beyond six terms, or with a script, runs Lucene's scorer as OpenSearch does. It needs a matcher that counts in batches.
 - **Further ranges** of a document are points, whose filter lists all its matches. A tenth of the listings in `integer_range` have two.
 
 We did not time the spelling out of `terms_set`, or `CombinedWord`, by themselves.
+
+## Skipping what is too far
+
+Once the page is full, its least score says how near a document must be. For a date that is a range. A place's doc value begins with its latitude, so a band around the Earth is a range too. Both therefore use the floor that `field_value_factor` had, which now has an upper end.
+
+The first try gained nothing: 0.88 of the earlier CPU for dates, and 1.11 for places. The costly searches are those with no words, and their constant query had no bound. With one, these are milliseconds of the search threads' CPU, in three alternating rounds of 300. The listings and requests are those of `bench/relevance.py`, on three busy cores. No answer differed.
+
+| | Before | After | Ratio |
+|---|---|---|---|
+| Dates | 2.25, 2.06, 1.57 | 1.86, 1.69, 1.55 | 0.87 |
+| Places | 5.50, 6.15, 5.71 | 3.77, 3.89, 3.96 | 0.67 |
+
+The gain for dates is within the noise. We did not run OpenSearch again, and by the table above places are still slower than there. Every match's value is still read, from the file if some document has two. Beside words the bound is loose, since it assumes their best score. Leading by the field's points would spare that reading.

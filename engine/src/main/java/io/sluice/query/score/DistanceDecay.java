@@ -10,8 +10,13 @@ import io.sluice.script.batch.Expression;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
+import org.apache.lucene.geo.GeoEncodingUtils;
+import org.apache.lucene.geo.GeoUtils;
+import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.PointValues;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.util.IOFunction;
@@ -54,6 +59,21 @@ public record DistanceDecay(
     public @Nullable Expression inBatches() {
         Expression metres = new DocInput.Metres(field, origin.latitude(), origin.longitude()).expression();
         return field.isSortable() ? curve.inBatches(field, metres, offset, scale, decay) : null;
+    }
+
+    /** A doc value begins with its latitude, so a band around the Earth is one range. Null if a place has no doc value, and must fail the search. */
+    FunctionLimits.@Nullable Floor latitudesWithin(double metres, IndexReader shard) throws IOException {
+        for (LeafReaderContext segment : shard.leaves()) {
+            PointValues points = segment.reader().getPointValues(field.name());
+            if (points != null
+                    && DocValues.getSortedNumeric(segment.reader(), field.sortField())
+                                    .cost()
+                            != points.getDocCount()) return null;
+        }
+        double degrees = Math.toDegrees(metres / GeoUtils.EARTH_MEAN_RADIUS_METERS);
+        long south = GeoEncodingUtils.encodeLatitude(Math.max(-90, origin.latitude() - degrees));
+        long north = GeoEncodingUtils.encodeLatitude(Math.min(90, origin.latitude() + degrees));
+        return new FunctionLimits.Floor(field.sortField(), south << Integer.SIZE, north << Integer.SIZE | 0xFFFF_FFFFL);
     }
 
     private double metresTo(long place) {

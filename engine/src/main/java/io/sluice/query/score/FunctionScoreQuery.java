@@ -143,15 +143,10 @@ public final class FunctionScoreQuery extends Query {
     public boolean hasLooseBound() {
         int varying = 0;
         for (Scoring.Part part : scoring.parts()) {
-            if (part.function() instanceof ScoreFunction.Scripted || isNearness(part.function())) return true;
+            if (part.function() instanceof ScoreFunction.Scripted || Nearness.of(part.function()) != null) return true;
             if (!(part.function() instanceof ScoreFunction.Constant)) varying++;
         }
         return varying > 1;
-    }
-
-    private static boolean isNearness(ScoreFunction function) {
-        return (function instanceof ScoreFunction.Decay decay && decay.curve() == ScoreFunction.Curve.PIVOT)
-                || (function instanceof DistanceDecay distance && distance.curve() == ScoreFunction.Curve.PIVOT);
     }
 
     /** Null if every match must be scored. */

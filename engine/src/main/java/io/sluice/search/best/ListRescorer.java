@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -80,18 +81,24 @@ final class ListRescorer implements ListScorer {
     public void raiseBar(float raised) throws IOException {
         bar = raised;
         ScoreBound bound = limits == null && docsBeforeBounding > 0 ? null : limits().bound();
-        if (bound == null || mayOverflow(bound)) return;
+        if (bound == null) return;
+        float most = mostOfQuery();
+        // If it may overflow, every match is scored, so that the search fails as Lucene's would.
+        if (!(bound.most(most) < Float.MAX_VALUE)) return;
         least = bar;
         leastOfWords = bound.leastFor(bar);
         words.raiseBar(leastOfWords);
-        if (!(words instanceof FormulaScorer terms) || bar < barOfFloor * RISE_FOR_A_NEW_FLOOR) return;
-        floor = limits().floorFor(bar, terms.most());
+        if (bar < barOfFloor * RISE_FOR_A_NEW_FLOOR) return;
+        floor = limits().floorFor(bar, most);
         barOfFloor = bar;
     }
 
-    /** If so, every match is scored, so that the search fails as Lucene's would. */
-    private boolean mayOverflow(ScoreBound bound) throws IOException {
-        return !(words instanceof FormulaScorer terms && bound.most(terms.most()) < Float.MAX_VALUE);
+    /** Infinite if it is not known. A {@code distance_feature} by itself has a constant query. */
+    private float mostOfQuery() throws IOException {
+        if (words instanceof FormulaScorer terms) return terms.most();
+        return query.query() instanceof ConstantScoreQuery && limits().risesWithNearness()
+                ? 1
+                : Float.POSITIVE_INFINITY;
     }
 
     @Override
@@ -113,7 +120,7 @@ final class ListRescorer implements ListScorer {
         Condition byWords = terms.reaching(low);
         FunctionLimits.Floor needed = byWords == null ? null : limits().floorFor(least, high);
         if (byWords == null || needed == null) return byWords;
-        NumberRange range = new NumberRange(needed.field(), needed.docValue(), Long.MAX_VALUE);
+        NumberRange range = new NumberRange(needed.field(), needed.least(), needed.most());
         return new Condition.Hinted(byWords, new MatchHint.Values(range, shard.columns()));
     }
 
@@ -134,7 +141,7 @@ final class ListRescorer implements ListScorer {
                 if (floor == null) return all.score(docs, size);
                 if (field == null) field = new ListedNumbers(segment.reader(), floor.field(), shard.columns());
                 aboveFloor = ArrayUtil.growNoCopy(aboveFloor, size);
-                int count = field.keepFrom(floor.docValue(), docs, size, aboveFloor);
+                int count = field.keepWithin(floor.least(), floor.most(), docs, size, aboveFloor);
                 spread = ArrayUtil.grow(spread, size);
                 Arrays.fill(spread, 0, size, Formula.ABSENT);
                 if (count == 0) return spread;

@@ -81,11 +81,23 @@ public final class ListedNumbers implements ScoreFunction.Numbers {
         return column != null ? column.docValue(codes[place]) : codes[place];
     }
 
-    /** Lists those of the ascending documents that may have at least this doc value, and returns how many they are. */
-    int keepFrom(long least, int[] listed, int size, int[] kept) throws IOException {
+    /** Lists those of the ascending documents that may have a doc value in this range, and returns how many they are. */
+    int keepWithin(long least, long most, int[] listed, int size, int[] kept) throws IOException {
         System.arraycopy(listed, 0, kept, 0, size);
         if (column == null) column = columns.numbers(segment, field, size);
-        return column == null ? size : column.within(least, Long.MAX_VALUE).keep(kept, size);
+        if (column != null) return column.within(least, most).keep(kept, size);
+        // A narrow range spares many distances. An open one spares little more than this reading would cost.
+        if (most == Long.MAX_VALUE) return size;
+        int count = 0;
+        for (int i = 0; i < size; i++) {
+            boolean within = false;
+            for (int left = moveTo(listed[i]); left > 0; left--) {
+                long value = next();
+                within |= value >= least && value <= most;
+            }
+            if (within) kept[count++] = listed[i];
+        }
+        return count;
     }
 
     @Override
