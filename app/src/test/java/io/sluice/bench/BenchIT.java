@@ -96,8 +96,8 @@ class BenchIT {
             assertThat(run.at(figure).asDouble()).as(figure).isPositive();
         }
 
-        String beside = "--index=beside --searches=0 --updates=0 --search-box=100 --warm-up=0 --duration=2" + SHAPE;
-        assertThat(bench(beside)
+        String beside = "--index=beside --searches=0 --search-box=100 --warm-up=0 --duration=2" + SHAPE;
+        assertThat(bench(beside + " --updates=20")
                         .succeeded()
                         .lastLine()
                         .at("/searches/catalog_answered")
@@ -113,7 +113,7 @@ class BenchIT {
 
         assertThat(spoiled.failure()).contains("WRONG: the ");
         assertThat(spoiled.lastLine().path("passed").asBoolean(true)).isFalse();
-        assertThat(bench(beside).failure()).contains("WRONG: the ");
+        assertThat(bench(beside + " --updates=0").failure()).contains("WRONG: the ");
     }
 
     @Test

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * run updates it, so only that part knows what its answers must be.
  */
 final class SearchBoxTraffic {
-    /** The standard updates of one shard. */
+    /** The standard updates of one shard. With {@code --updates 0} it gets none. */
     private static final double UPDATES_PER_SHARD = 62.5;
 
     private static final double SEARCHES_PER_THREAD = 1_000;
@@ -32,6 +32,7 @@ final class SearchBoxTraffic {
     final double perLane;
     private final ShopCatalog catalog;
     private final int shards;
+    private final double updatesPerSecond;
     private final @Nullable ShopUpdates updates;
 
     SearchBoxTraffic(Bench bench) throws IOException, InterruptedException {
@@ -43,6 +44,7 @@ final class SearchBoxTraffic {
                 catalog.goods().fingerprint().equals(making.goods()),
                 "--search-box needs an index that was loaded without --products");
         shards = making.shards();
+        updatesPerSecond = options.updatesPerSecond() > 0 ? UPDATES_PER_SHARD * shards : 0;
         updates = options.part().index() == 0 ? new ShopUpdates(index, making, catalog) : null;
 
         LoadBalancer door = LoadBalancer.of(bench.admin.endpoints());
@@ -64,11 +66,10 @@ final class SearchBoxTraffic {
 
     void update(long fromNanos, long untilNanos) throws IOException, InterruptedException {
         if (updates == null) return;
-        double perSecond = UPDATES_PER_SHARD * shards;
-        int planned = (int) (perSecond * (untilNanos - fromNanos) / 1e9);
+        int planned = (int) (updatesPerSecond * (untilNanos - fromNanos) / 1e9);
         updates.plan(planned);
         Pacer.sleepUntil(fromNanos);
-        var _ = updates.sendSteadily(planned, perSecond, STALENESS);
+        var _ = updates.sendSteadily(planned, updatesPerSecond, STALENESS);
     }
 
     void checkInto(Meter meter) throws IOException, InterruptedException {
