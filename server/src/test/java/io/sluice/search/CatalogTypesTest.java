@@ -99,6 +99,40 @@ final class CatalogTypesTest {
         }
     }
 
+    /** A field in which some document has two values is read from its file, and any other from a column. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void theNearestAreFoundThoughFarOnesAreSkipped(int mostValues) throws IOException {
+        System.setProperty(Thresholds.EAGER, "true");
+        Supplier<String> place = () -> "[" + dice.between(-180, 180) + ", " + dice.between(-9_000, 9_000) / 100.0 + "]";
+        Supplier<String> date = () -> String.valueOf(dice.between(0, 1_000_000) * 60_000L);
+        rig.load(dice.some(
+                        3_000,
+                        3_000,
+                        () -> "{'body': '%s', 'place': %s, 'listed': %s}"
+                                .formatted(
+                                        dice.pick("a", "a b", "b"),
+                                        dice.some(0, mostValues, place),
+                                        dice.some(0, mostValues, date)))
+                .toArray(String[]::new));
+        for (int round = 0; round < 150; round++) {
+            String near = "{'distance_feature': {'field': '%s', 'origin': %s, 'pivot': '%s', 'boost': 5}}";
+            near = dice.oneIn(2)
+                    ? near.formatted("place", place.get(), dice.pick("5km", "900km"))
+                    : near.formatted("listed", date.get(), dice.pick("1h", "9d"));
+            String body = "{'size': " + dice.pick(1, 10) + ", 'query': "
+                    + dice.pick(near, "{'bool': {'must': {'match': {'body': 'a'}}, 'should': " + near + "}}");
+            JsonNode plain = rig.node("p")
+                    .request("search", "preference=_only_local", body + ", '" + Techniques.OPTION + "': ['*']}");
+            assertThat(plain.at("/hits/hits")).isNotEmpty();
+            assertThat(rig.node("p")
+                            .request("search", "preference=_only_local", body + "}")
+                            .path("hits"))
+                    .as(body)
+                    .isEqualTo(plain.path("hits"));
+        }
+    }
+
     private record Span(int first, int last) {
         boolean is(String relation, Span asked) {
             return switch (relation) {
