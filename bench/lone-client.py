@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times one client's writes and gets, one after another, on a store with no latency.
+"""Times one client's writes and gets, one after another, on a store with no latency and no cap.
 
 Each lap also times bare requests to that store. The laps show how much of the rest is a JVM that is still compiling.
 """
@@ -63,4 +63,5 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--laps", type=int, default=10)
     parser.add_argument("--requests", type=int, default=1000, help="of each kind a lap")
-    run(parser, ("--nodes", 1, "--heap", "1g", "--store-latency", "none"), measure)
+    store = ("--store-latency", "none", "--store-rps", 0)
+    run(parser, ("--nodes", 1, "--heap", "1g", *store), measure)

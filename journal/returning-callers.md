@@ -45,6 +45,19 @@ One node, the store and one client shared three cores of a busy machine. Each ce
 With no latency the goal of 1.5 is missed. What is left is CPU, 11 to 16 ms a write and 4 to 7 ms a get, in a JVM that has run these paths a few hundred times.
 OpenSearch, with a local translog, took 6 to 7 ms for the write and 0.4 to 1.0 ms for the get.
 
+### The floor
+
+`bench/lone-client.py` runs laps of 1,000 writes and gets. These are its medians in ms, in one run on three cores of a very busy machine.
+
+| | First lap | Third lap | A bare request to the store, third lap |
+|---|---|---|---|
+| A write | 13.9 | 6.2 | 3.1 |
+| A get | 5.7 | 3.3 | 0.3 |
+
+So half of the first figures is a cold JVM, and a warm write takes twice the store's own time. A get with `realtime=false`, which asks no store, took 0.65 ms.
+A request costs the node about 1.5 ms of CPU, of which the S3 client has 28% and the compiler still 20%. The rest of a get's time is waiting. We suspected the least gap between slots, but a store with no cap gave the same 3.2 ms. That leaves the hand-offs between threads, which we could not time on that machine.
+Nothing was changed. Beside a real store's 20 to 30 ms, these 3 ms are a tenth.
+
 ## The bill
 
 A client that never pauses would store about 25 slots a second on the standard store, which is $325 a month at S3's prices in place of $130. So every slot draws on an

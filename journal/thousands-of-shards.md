@@ -18,7 +18,7 @@ Nearly all of it was work of the form "for every change, go over every shard":
   is routine, and 3n ms if it seldom finds anything. So each takes a fixed part of a core. Up to 200 shards nothing is spaced.
 - **The planner looks at the shards that were touched**, and at a whole group only now and then.
 - **An idle primary sleeps** until its next write.
-- **Takeovers take turns** (`TakeoverTurns`). Shards that a request waits for go first, with those that have records in the sealed log.
+- **Takeovers take turns** (`ShardTurns`). Shards that a request waits for go first, with those that have records in the sealed log.
 - **After a restart, one owner record leads to a head** that names the writer of most other copies.
 
 - **The sealed head [withholds](withheld-shards.md) the shards that wait**, so their copies need no owner record.
@@ -57,15 +57,42 @@ So at that size the turns and the spacing cost a little. The new build also shar
 
 An ordinary failover was not changed. `bench/failover.py kill` had write gaps of 0.86, 1.51 and 1.38 s.
 
+## The second round
+
+Creating 2,600 indices still slowed to two a second, and stopped short after eight minutes. Profiles and the store's counts showed four causes.
+
+| Cause | Change |
+|---|---|
+| Every hint was a whole head, and every reply reported on every copy | A hint has the entries that changed, and goes to their followers. Only the heartbeat is whole |
+| Each head, layout and question went over all shards on the fibers | The writer proposes only shards with news, a layout is followed by its difference, and a large head is encoded on a worker |
+| The node with the longest batch always lost the race for the catalog, and its batch only grew | A node that keeps losing asks for a turn (`CatalogTurns`). That took 704 writes of the catalog for 2,600 indices, against 3,784 for 2,200 |
+| A cold controller planned for seconds on its fibers, sent no probes, and was replaced by one that did the same | A plan for many shards is made on a worker |
+
+The fibers' lock stays. What ran under it was the problem.
+
+**A wrong guess.** We blamed those lost offices on the threads of many takeovers, and narrowed the turns whenever their fiber woke late. That did not help. It also did harm, since any pass over thousands of shards makes a fiber late: creation ran at 8 a second, and at first 20 once it was taken out.
+
+Each figure is one run on three cores of a machine whose load was 40 to 200. They show where it breaks, and are no comparison of speed.
+
+| | Goal | 2,600 indices | 6,100 indices with 10,000 shards |
+|---|---|---|---|
+| Creating them | | 311 s | Green. The last 3,900 shards took 280 s |
+| Failover, until writes resume: median; last | 3 s | 2.9; 4.8 s | 3.1; 3.8 s |
+| Until every primary is active | | 27.5 s | Over 45 s, where we stopped |
+| Searches that failed meanwhile | None | 0 of 120 | 0 of 220 |
+| Restart, until searches; writes; green | 30 s | 40; 72; 147 s, and 36; 62; 192 s | Not run. With about 4,400 it was 34; 76; 224 s |
+| Idle cores: the busiest node; the others | 0.3 | 0.35; 0.15 to 0.29 | 0.74; 0.08 to 0.11 |
+| 200 writes a second: acknowledgment; freshness, p99 | | Not run | 7; 11 s |
+
+The 2,600 were measured while the round was under way, and their restarts with the narrowed turns. The 10,000 needed the limit lifted.
+
 ## What stands in the way
 
-**Ten thousand indices do not work yet**, so the limit stays at 1,000 shards for each node. With that lifted, 7,400 more were put in the catalog in 222 s. Their primaries started at 5 a second, and
-later at under one, and we stopped at 5,900. No node failed, and the writer used 0.9 GB of heap. Even on nine quiet cores, creating 2,600 takes over 230 s.
+**Ten thousand indices still do not work**, so the limit stays at 1,000 shards for each node.
 
-- One node is the writer of all its group's shards, and **every head names them all**. Each publication encodes that head three times, each follower decodes it twice, and each reply reports on every copy.
-  At 5,900 shards the writer stored under two heads a second.
-- **The fibers' lock is still there**, and that work runs under it. The writer stayed at one core.
+- **Each change of the catalog goes over all indices about ten times**: to copy the maps, to weigh it, and to check versions. That is done again after each lost race. Near 5,800 indices, 512 clients that created at once got 7 a second, and 784 of their tries timed out. A catalog that shares its maps between versions, and knows what a change touched, would remove that.
+- **A node's status lists every copy.** Making and taking it in is a sixth of the writer's and the controller's CPU during creation.
+- **One node writes all its group's shards**, and each stored head names them all. A takeover costs about 25 ms of a cold process, with no step over a tenth. Only several writers would divide that.
+- A restart opens every copy, and is bound by CPU throughout.
 
-Hints and reports that carry only what has changed would remove most of that work with no change to the bucket. Several writers in a group would divide the rest. We did not find why the rate fell a second time.
-
-Each change of the catalog also rewrites it whole, 150 KB for 2,600 indices. With four nodes creating at once on starved cores, one lost that race for 30 s and answered 503.
+The threshold of 200 shards was not tried at 1,000.
