@@ -366,9 +366,9 @@ def main():
     parser.add_argument("--acts", nargs="+", choices=ACTS.split(), help="in this order")
     parser.add_argument("--quick-compiler", action="store_true", help="spares cores")
     options = parser.parse_args()
-    acts = options.acts or random.Random(options.seed).sample(
-        ACTS.split(), len(ACTS.split())
-    )
+    first, *rest = ACTS.split()
+    random.Random(options.seed).shuffle(rest)
+    acts = options.acts or [first, *rest]
     directory = Path(options.dir or tempfile.mkdtemp(prefix="sluice-regions-"))
     up = ["--nodes=3", "--node-arg=--cleanup-grace=3s"]
     if options.quick_compiler:

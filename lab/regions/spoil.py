@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Checks the judge: spoil.py RECORD
 
-It spoils a record that passes, in one way after another, and each must break its rule. The record needs a planned and a forced promotion.
+It spoils a record that passes, in one way after another, and each must break its rule. The record must begin with the act calm, and have a
+planned and a forced promotion.
 """
 
 import sys
