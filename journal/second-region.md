@@ -47,6 +47,32 @@ The first model once ran its three parts together, and was stopped at 33 million
 
 The models have one shard, and no definitions or clocks. `RegionSimulationTest` covers those: it runs two clusters of real Lucene shards on two simulated stores, with faults on both sides and a cut link.
 
+With `LeaderProofs`, the replay of the tail or the wait for the leader's last write taken out, it fails within its six usual seeds.
+
+## Figures
+
+Commit 0b08d2b0, one run each, with both regions on four cores of a busy machine. The updates are the standard 1,000 a second on 16 shards with three replicas. The searches and the catalog are far smaller than the standard ones. Twelve nodes a side on a quiet machine have not been measured.
+
+```sh
+bin/sluice up --dir D --regions 2 --nodes 4 --zones 2 --store-rps 120 --heap 900m
+bench/regions D --items 40000 --updates 400 --searches 50 --warm-up 120s
+bench/regions D --reuse --searches 50 --warm-up 5s --duration 35s    # and with --force-merge-at 5, or PROMOTE
+```
+
+| | Target | Steady | Every shard merged |
+|---|---|---|---|
+| The follower's freshness, p99 | 3 s | 1.72 s | 1.66 s |
+| Bytes across the link, for each that the leader stores | 1.2 | 1.00 | 1.00 |
+| Requests a second to the leader's store, and the follower's part of them | 120 | 41, 23 | 54, 25 |
+| Requests a second to the follower's store | 120 | 13 | 18 |
+| Cores of the leader, and of the follower with all searches | | 0.79, 0.86 | 0.87, 0.89 |
+
+Under that traffic a planned promotion took 5.2 s and lost nothing, and a forced one took 2.4 s. With two nodes a side and no searches or markers, the leader used 0.70 cores and the follower 0.40.
+
+The importer first hedged its reads of packs, as a replica does. Short runs then sent up to 1.36 times the stored bytes, and at most 1.01 without.
+
+With one shard of 200 MB, a pause during which it grew by 12 MB cost 13 MB, and following back after a switch 16 kB. A merge of 340 MB over a link of about 6 MB/s outlasted the leader's wait. The follower was about 1 s behind until then, and once 8.6 s.
+
 ## What is left
 
 - A log crosses the link once for each of the follower's writers that has shards in it.
