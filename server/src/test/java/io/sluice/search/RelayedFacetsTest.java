@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.cluster.Layout;
+import io.sluice.search.aggregation.Aggregations;
+import io.sluice.search.aggregation.Workspace;
+import io.sluice.search.message.SearchBody;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -80,6 +84,15 @@ class RelayedFacetsTest {
         assertThat(rig.nodes()).noneMatch(node -> node.received.contains("search/relay"));
         assertThat(answer("", body)).isEqualTo(direct);
         assertThat(rig.nodes()).anyMatch(node -> node.received.contains("search/relay"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyTheErrorOfEachTermNeedsTheParts(boolean shown) {
+        String body = "{\"aggs\":{\"a\":{\"terms\":{\"field\":\"brand\",\"show_term_doc_count_error\":%s}}}}"
+                .formatted(shown);
+        Aggregations facets = new SearchBody(body.getBytes(StandardCharsets.UTF_8)).aggregations();
+        assertThat(facets.sumOf(List.of(), new Workspace(0)) == null).isEqualTo(shown);
     }
 
     private static JsonNode answer(String parameters, String body) {

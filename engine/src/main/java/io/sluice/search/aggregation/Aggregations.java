@@ -194,7 +194,11 @@ public final class Aggregations {
      * aggregations need the parts themselves: a term's own error, for one, depends on which nodes reported it.
      */
     public byte @Nullable [] sumOf(List<byte[]> parts, Workspace workspace) {
-        if (isEmpty() || !additive || definitions.findValue(Terms.SHOW_ERROR) != null) return null;
+        if (isEmpty() || !additive) return null;
+        for (JsonNode shown : definitions.findValues(Terms.SHOW_ERROR)) {
+            // Some clients send every option, with its default.
+            if (!shown.asText().equals("false")) return null;
+        }
         TallyBucket root = newBucket(workspace);
         for (byte[] part : parts) root.add(new Decoder(part));
         Encoder sum = new Encoder();
