@@ -90,7 +90,7 @@ final class Outbox {
             try {
                 ByteBuf rest = writer.write(frames);
                 if (rest != null) giveToLoop(rest.readableBytes(), null, () -> writer.writeOnLoop(rest));
-            } catch (IOException | RuntimeException e) {
+            } catch (IOException | RuntimeException | OutOfMemoryError e) {
                 EventLoops.runLater(channel.eventLoop(), () -> fail(e));
             }
         }
