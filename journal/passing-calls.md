@@ -57,7 +57,7 @@ None of those was built.
 
 ## One round for most pages
 
-By the profile, a call that fetches costs its two nodes some 300 µs, and a hit 4. A node brought its best three hits only for pages no longer than the number of calls, and a shop's pages have 24 to 60.
+By the profile, a call that fetches costs its two nodes some 300 µs, and a hit 4. This change was not timed by itself. A node brought its best three hits only for pages no longer than the number of calls, and a shop's pages have 24 to 60.
 Now it brings twice its even share and one more. That stops where all nodes would read over three pages, since sources may be on the disk, so 75 nodes still take two rounds. So do highlights and other hits that are costly to show.
 
 The price is up to three times the sources read and sent. It needs feature level 3, as does naming an index once for all of a call's shards.
@@ -82,10 +82,20 @@ Two gain 3 to 8%. But loops are a quarter of this node's work and over two fifth
 
 ## Together
 
-RESULTS
+**The whole process shows no clear gain.** `bench/calls --nodes 3 --rates '400 40' --duration 10s` ran this build beside 0.5.0, with one process for each node through three rounds. Everything shared four cores of a machine that also ran the test suite, so the higher rate filled them. No checked answer was wrong.
+
+| CPU ms a search, for each node | This build | 0.5.0 |
+|---|---|---|
+| With the cores full, at 270 to 340 a second | 1.51; 1.23; 1.18 | 1.54; 1.19; 1.23 |
+| At 40 a second, idling included | 3.26; 2.83; 3.63 | 3.27; 2.85; 3.07 |
+
+One sample of their threads during the warm-up had 1,040 to 1,055 µs in the network and search threads, against 1,089 to 1,141, and 3.7 switches against 4.9.
+Four nodes of `c36a8e1b` beside `36ee33b8`, overloaded and still compiling, took 1.04, 0.98 and 0.93 times the CPU, and 0.99, 0.90 and 0.95 at the low rate.
+
+Three nodes on full cores are the worst case for these changes: wake-ups are cheap there, there are no relays, and longer pages still take two rounds. But that is an excuse until more nodes on cores of their own have been timed. Our one run on a quiet machine outlasted its limit, and its figures were lost.
 
 ## What stands in the way
 
 - What is left is hundreds of small steps, each run once with cold caches. By the profile, keeping compiled clauses would gain 1.5%, and sending a compiled query in place of JSON 5%. Neither was built.
-- Young pauses are as long and nearly as frequent as they were. Three fifths of a call's garbage is the engine's. We did not try other sizes or collectors.
+- We did nothing for young pauses, which took 8 to 100 ms in both builds on those full cores. Three fifths of a call's garbage is the engine's. We did not try other sizes or collectors.
 - A lone node makes no calls, and gains only from a sampled search's shape being found later, which was 0.6% of a node.
