@@ -18,7 +18,8 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [History](history.md): rewinding to any instant, by chapters and waypoints.
 - [Requests of an idle cluster](idle-requests.md): what cleanup costs at rest.
 - [Protocol code runs on fibers](fibers.md): blocking code that a simulator can schedule.
-- [A second region](second-region.md): following a bucket, and changing the lead by plan or by force. Modelled, and not yet built.
+- [A second region](second-region.md): following a bucket, and changing the lead by plan or by force.
+- [Fewer steps in a takeover](fewer-takeover-steps.md): six requests in a row, in place of eleven.
 - [The age of a write that was never published](unseen-writes.md): counting staleness from the acknowledgment, and what refusing costs.
 - [Tagged fields for control records](tagged-fields.md): encodings that can grow, and the end of feature level 1.
 - [No decision rests on a listing](listings.md): every use of one, and the jobs' entries in the catalog.
@@ -35,6 +36,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Striped downloads](striped-downloads.md): fetching one large file over many requests.
 - [A store that takes seconds](very-slow-store.md): a timeout that learns, overlapping proofs, and the roll's lease.
 - [A test of the user's own bucket](check-store.md): what it tests, and how well it forecasts.
+- [One rate and one queue for the store](one-store-queue.md): why it lost to the throttles that it was to replace.
 
 ## Writes and index files
 
@@ -55,6 +57,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [A shard's local files](local-files.md): who deletes a file, and when it is trusted.
 - [Refusing writes that a shard could not publish](room-for-writes.md): how much disk to keep and whose, shrinking a full shard, and Lucene's limit.
 - [Cheaper loads](cheaper-loads.md): the floor of each step, twelve changes, and a target that is still missed.
+- [Loads, and what they wait for in memory](loads-and-the-cache.md): drafting ahead, merges in batches, a leak, and short listings that still miss.
 
 ## Merges
 
@@ -115,6 +118,12 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Synonyms, phrase boosts, fuzzy words and highlights](scoring-layered-text.md): clauses within clauses, without Lucene's scorers.
 - [Scoring in batches](scoring-in-batches.md): one expression for functions and scripts, cheaper groups and distances, and idle cores.
 - [Learned ranking](learned-ranking.md): one window for all shards, trees without branches, and models in the bucket.
+- [What a search waits for](first-touches.md): first touches and not cold code; a shared floor and batches, tried; three real shards in one process.
+- [Essential words, and functions over common words](essential-words.md): MaxScore for any formula.
+- [What a call costs outside its matching](passing-calls.md): fewer wake-ups and rounds, facets added up by relays, and little gain in CPU.
+- [Choosing a replica by word, by zone or by load](choosing-by-zone.md): six ways timed, and the bytes that cross zones.
+- [Live synonyms](live-synonyms.md): a version in each search, compiled on every node before it counts.
+- [Templates, ranges, shapes and the rarer queries](catalog-types.md): parameters that stay text, and a range in two columns.
 - [Four wrong answers that OpenSearch shares](last-gaps-in-text.md): gaps in phrases, synonyms in a match, joined terms and patterns.
 - [Languages that need a dictionary](languages.md): Chinese and decompounding, and four that are not shipped.
 
@@ -138,6 +147,9 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [One set of states for all jobs, and a real place in the catalog](job-states.md).
 - [Three issues that no node can fix](late-requests-and-conflicts.md): a proxy, a frozen machine and a 409.
 - [Gets from a copy](gets-from-copies.md): a search whose shards name ids.
+- [Keys for teams](access.md): keys in the catalog, what a name grants, and the cost of a check.
+- [Erasing one person](erasure.md): dictionaries that keep what merges drop.
+- [Sinks that wait out an outage](kafka-sinks.md): why a bulk can fail as a whole.
 
 ## The cluster
 
@@ -167,6 +179,10 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Serving before the sources have arrived](partial-copies.md): three stages, hits from a whole copy, and why not from the store.
 - [Spreading primaries during a feed](spreading-feeds.md): beside write-only nodes and merging elsewhere, and feeds that are thin on each shard.
 - [Thousands of shards](thousands-of-shards.md): an incremental planner, resting primaries, and takeovers in turns.
+- [The late spells of an overload](late-spells.md): a storm of connections, the generator's own stalls, and how long a burst may be.
+- [The slowest group](slowest-group.md): why 300 machines answered a third, and what a full group's writer and relays wasted.
+- [What a node's second minute spent](second-minute.md): a drill that only busy nodes need.
+- [The Helm chart](kubernetes.md): how a node learns its zone, and a test with no container.
 
 ## Checking and measuring
 
@@ -188,12 +204,14 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Names](names.md): what each class was called before, for reading older entries.
 - [Measuring vector searches](vector-benchmark.md): made-up and real vectors, recall under updates, and OpenSearch's settings.
 - [Where the time goes on 300 machines](where-the-time-goes.md): each step beside its limit, from 400 to 8,000 whole-catalog searches a second.
+- [Shards of real size, at the full rate](real-size.md): one group on one machine, and eight on 32, through faults and a lost zone.
 
 ## Figures of later builds
 
 - [Releases 0.2.0 and 0.3.0](figures-0.2.0.md): large shards, updates, faults and 300 machines.
 - [Builds before 0.4.0](figures-before-0.4.0.md): the search box, loading and a sale day.
 - [Release 0.5.0](figures-0.5.0.md): a shard of 31M listings, and a sale day.
+- [Builds between 0.5.0 and 0.6.0](figures-before-0.6.0.md): the standard traffic, feeds and a sale day.
 
 ## Figures of release 0.1.0
 
@@ -237,6 +255,9 @@ Each patch has the code of a design that was tried and not kept. Its entry says 
 - [more-languages.patch](patches/more-languages.patch), from [Languages that need a dictionary](languages.md)
 - [replay-rig.patch](patches/replay-rig.patch), from [Keeping answers, and not their ingredients](kept-answers.md)
 - [windowed-merge.patch](patches/windowed-merge.patch), from [Cheaper loads](cheaper-loads.md)
+- [floor-and-batches.patch](patches/floor-and-batches.patch), from [What a search waits for](first-touches.md)
+- [ways-to-choose.patch](patches/ways-to-choose.patch), from [Choosing a replica by word, by zone or by load](choosing-by-zone.md)
+- [one-store-queue.patch](patches/one-store-queue.patch), from [One rate and one queue for the store](one-store-queue.md)
 
 ## Bugs
 
@@ -955,3 +976,4 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A test of idle cores failed now and then](bugs/idle-cores-test-races.md)
 - [One seed of the snapshots' simulator gave different runs](bugs/simulator-seed-runs-differ.md)
 - [A test of a resumed update failed now and then](bugs/stepped-job-outruns-its-request.md)
+- [Fuzzy totals differed from OpenSearch's after updates](bugs/fuzzy-totals-differ.md)
