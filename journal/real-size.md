@@ -40,7 +40,7 @@ Eight groups are the fewest that give a slowest one and a lost zone of several w
 The index had 248M listings in eight shards (82 GB), with 500 updates a second. Beside it went the standard traffic of 32 nodes on a small index: 8,500 routed searches, 2,670 updates and the freshness markers.
 No judge read this run, since the store's record of such a load would not fit its disks. So the clocks were not synchronized.
 
-MODEL_RESULT
+**No answer was wrong in the run with faults.** The model checked 2,000 of the search box's against all 248M listings, the generators checked 96M hits of the small index, and all 172 of its copies passed the audit.
 
 ### The load
 
