@@ -104,7 +104,7 @@ And **no replica fell 200 checkpoints behind**: the node that we slowed had beco
 
 This is the large miss. For 85 s, 2,100 to 3,400 of the 4,000 were answered, while most survivors were two thirds idle.
 
-- **Two groups had two of their four nodes in that zone,** as some must with three zones. Each was left with its writer, which was merging, and one replica whose host withheld 3.3 to 4.4 cores. One of those writers had started from an empty disk two minutes before. Every search needs both groups.
+- **Two groups had two of their four nodes in that zone,** as some must with three zones. In each, one survivor was merging, and one had 3 to 4.4 cores withheld. Another of the four had started from an empty disk two minutes before. Every search needs both groups.
 - **The 10 s were mostly spent in the generators.** They had 12 connections to each node, and their errors were timeouts while waiting for one. With 22 nodes that is about 1,050 searches at once, which is full once a search takes 260 ms. The cluster then sees only what it can just answer, and refuses too few. The same arithmetic fits the 3 s in the fourth row of the rates. We did not run it again with more connections.
 
 Real clients have such pools too. So a node that admits searches up to a wait of half a second can fill them, and then routed searches wait behind the search box's.
@@ -113,4 +113,4 @@ Real clients have such pools too. So a node that admits searches up to a wait of
 
 1. A group is as strong as its two weakest nodes, and nothing adds a copy or pauses a merge when a zone goes.
 2. The waits that admission allows are longer than a client's pool can hold at this rate.
-3. Searches stalled for about a second when the controller, which was also a replica, was killed. We have not traced that.
+3. Searches stalled for about a second when the controller, which also held a copy, was killed. We have not traced that.
