@@ -91,3 +91,30 @@ Compiling, ties, buckets and the request are paid once for a call, so a full nod
 A young pause on one shard is 50 ms of the collector's threads: 21 to scan 17,000 cards, and 27 to copy 28 MB, of which 12 are the bits that each checkpoint copies. A mixed one is up to 54 ms on three threads.
 Arrays for rare terms should have left far fewer than the million blocks that a warm shard had, but the pauses did not change by more than they vary. Turning the cache of results off did not change them either.
 Kept answers and terms' entries are still in the heap. Answers could be a log of bytes outside it, with no Caffeine. That was not built.
+
+## On real nodes
+
+Commit `ed745173`, which has much other work too, ran beside release 0.5.0 on a 32-core machine of their own. Each node had seven cores and a copy of the index that the release had loaded. The heavy mix ran on other cores meanwhile.
+`bench/real-shard -- --warm-up 120s --duration 25s --envelope 8s --checks 60` answered every search at the real rate, and none of 373 checked answers was wrong.
+
+| | `ed745173`, heap of 4.5 GB | 0.5.0, heap of 8 GB |
+|---|---|---|
+| CPU ms a search | **1.19; 1.20; 1.21** | 1.92; 1.94; 1.99 |
+| The same search of an empty index | 0.36; 0.36; 0.34 | 0.52; 0.41; 0.38 |
+| On a full node, by the script's estimate | 0.90; 0.91; 0.94 | 1.51; 1.61; 1.68 |
+| p99, ms | 15; 14; 16 | 22; 22; 22 |
+| Anonymous memory, GB | 9.8 to 9.9 | 10.3 to 10.5 |
+
+So 1.0 ms is missed, and met only by the estimate. The heavy mix on 400,000 listings took 3.2, 2.6 and 2.5 ms against OpenSearch's 15.4, 12.7 and 14.3, which is 0.178 and misses the sixth. At random instants it was 0.36.
+
+**Two kinds of traffic look dearer than in the release, and we did not find why.**
+
+| | Now | 0.5.0 |
+|---|---|---|
+| The standard traffic on 14 cores: the nodes' cores | 7.99; 6.29; 5.48 | 6.29; 5.35; 4.70 |
+| Its routed p99, ms | 50; 17; 8.1 | 20; 11; 5.5 |
+| Nested offers at a low rate, on a busy machine, without the compiler: ms a search | 2.93; 2.58; 2.97 | 2.47; 2.41; 2.74 |
+| Vectors with no filter, likewise but with the compiler | 2.74; 3.13; 3.13 | 2.96; 2.86; 3.04 |
+
+The standard turns ran beside the load of 31M listings, and grew cheaper throughout. The new build always went first, and is 8 to 9% above the mean of the turns on either side of it.
+Only the new build's offers had been changed in place. Its matching was cheaper, 2 points went to unpacking sources, and the rest was spread over everything, system calls included.
