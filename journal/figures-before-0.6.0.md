@@ -13,6 +13,32 @@ Commit 03823415 took turns with 29d3babb by the same commands, on another machin
 | Routed p99, ms | 3.4, 11, 7.6 | 6.3, 7.2, 3.2 |
 | The nodes' cores, in their second minute | **8.2, 9.6, 8.5** | 7.8, 7.7, 6.9 |
 
+## A shard as one of 400
+
+Commit d6a44262 ran [`bench/real-shard`](../docs/testing/benchmarking.md#a-shard-as-one-of-400) three times on 31M listings, at the real rate on seven cores, with 120 s of warm-up and 30 s measured. Every search was answered, and none of 897 checked answers was wrong.
+
+| | Target | Result |
+|---|---|---|
+| CPU ms a search | 1.0, and then 0.7 | **1.21, 1.65, 1.35** |
+| The same on a full node, whose shards share a request (estimated) | | 0.93, 1.31, 1.04 |
+| p99, ms | | 16, 29, 19 |
+| A lone node, which also fetches: [one run](off-heap.md) of f31d6862 on three busy cores | 1.3 | **1.89** |
+
+Commit 29d3babb, whose speed is that of 0.5.0, took turns with it. It ran out of heap twice, and once carried 18% of the rate at 7.9 ms, so there is no fair ratio.
+
+## The heavy mix
+
+Commit d6a44262 took turns with OpenSearch 3.5 in [`bench/heavy-mix --items 400000`](../docs/testing/benchmarking.md#the-heavy-mix), with all 17 kinds and three minutes of warm-up. Other benchmarks ran on other cores.
+
+| | Target | Result |
+|---|---|---|
+| CPU ms a search; OpenSearch's | | 2.5, 2.8, 2.0; 12.8, 14.3, 10.1 |
+| As a share of OpenSearch's; at random instants | 0.167 | **0.195; 0.30** |
+| The worst kind, which is completion | 0.5 | 0.37 |
+| Kinds with a higher p50 or p99 | None | None |
+
+One of 1,020 pairs of answers differed, in the total of a search with fuzzy words. [That comes from deleted documents](bugs/fuzzy-totals-differ.md), and neither answer is wrong.
+
 ## Several nodes
 
 At full size a replica's node gets 14,200 searches of a shard each second, or 444 for each of its 32 cores. Here three replicas have three cores each, a writer has one, and each holds two shards of 4M listings.
