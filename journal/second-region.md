@@ -51,7 +51,7 @@ With `LeaderProofs`, the replay of the tail or the wait for the leader's last wr
 
 ## Figures
 
-Commit 0b08d2b0, one run each, with both regions on four cores of a busy machine. The updates are the standard 1,000 a second on 16 shards with three replicas. The searches and the catalog are far smaller than the standard ones. Twelve nodes a side on a quiet machine have not been measured.
+Commit 0b08d2b0, one run each, with both regions on four cores of a busy machine. The updates are the standard 1,000 a second on 16 shards with three replicas. The searches and the catalog are far smaller than the standard ones. [The manual](../docs/performance.md#a-second-region) has a later run with twelve nodes a side. There the follower made 65 to 71 requests a second to the leader's store, which took it over its cap of 120, and the leader's acknowledgments were slow during merges. So a follower can slow its leader's writes, which it was not to do.
 
 ```sh
 bin/sluice up --dir D --regions 2 --nodes 4 --zones 2 --store-rps 120 --heap 900m
