@@ -42,8 +42,8 @@ def _not_set_up(kind, error, trace):
 sys.excepthook = _not_set_up
 
 
-def call(method, url, body=None, timeout=60, headers=None):
-    """Returns (status, parsed body). The status is 0 if no answer came. A list is sent as NDJSON."""
+def call(method, url, body=None, timeout=60, headers=None, tls=None):
+    """Returns (status, parsed body). The status is 0 if no answer came. A list is sent as NDJSON. `tls` is an SSL context."""
     kind = "application/json"
     if isinstance(body, list):
         body, kind = (
@@ -53,7 +53,11 @@ def call(method, url, body=None, timeout=60, headers=None):
     elif isinstance(body, dict):
         body = json.dumps(body)
     parts = urllib.parse.urlsplit(url)
-    connection = http.client.HTTPConnection(parts.netloc, timeout=timeout)
+    connection = (
+        http.client.HTTPSConnection(parts.netloc, timeout=timeout, context=tls)
+        if tls
+        else http.client.HTTPConnection(parts.netloc, timeout=timeout)
+    )
     try:
         target = parts.path + ("?" + parts.query if parts.query else "")
         data = body.encode() if isinstance(body, str) else body
@@ -213,9 +217,12 @@ class Cluster:
     def store_url(self):
         return self.processes("store")[0]["url"]
 
+    def call_store(self, method, path, body=None):
+        return call(method, self.store_url() + path, body)
+
     def faults(self, rules):
         """Replaces the store's faults (docs/testing/test-store.md). {} removes them."""
-        status, answer = call("PUT", self.store_url() + "/_admin/faults", rules)
+        status, answer = self.call_store("PUT", "/_admin/faults", rules)
         if not 200 <= status < 300:
             raise RuntimeError(f"the store refused {rules}: {answer}")
 

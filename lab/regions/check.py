@@ -9,43 +9,27 @@ import json
 import random
 import sys
 import tempfile
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 import judge
 from clients import INDEX, PATIENCE, SHARDS, Clients, Record
+from faults import Faults
 from pair import REPLICATION, Pair, cut_link, source, until
 
-HOSTILE = {
-    "errorRate": 0.05,
-    "lostReplyRate": 0.02,
-    "lateWriteRate": 0.01,
-    "cutBodyRate": 0.02,
-    "flipBitRate": 0.005,
-    "listDelayMs": 30_000,
-}
 
-
-class Drill:
+class Drill(Faults):
     """Each act begins and ends with one region leading, the other following, and no fault."""
 
     def __init__(self, regions, directory, seed):
-        self.regions, self.leader, self.directory = regions, regions[0], directory
-        self.record = Record(directory / "record.jsonl")
+        super().__init__(regions, Record(directory / "record.jsonl"), seed)
+        self.leader, self.directory = regions[0], directory
         self.clients = Clients(regions, self.record, seed)
-        self.draw = random.Random(seed)
-        self.began = time.monotonic()
 
     @property
     def follower(self):
         return self.leader.other
-
-    def note(self, text):
-        print(f"{time.monotonic() - self.began:6.1f} {text}", flush=True)
-        self.record.add("note", text=text)
 
     def run(self, acts):
         self.clients.load(self.leader)
@@ -89,76 +73,6 @@ class Drill:
                     node = region.nodes()[0]
                     if not self.clients.search(region.name, node, query, {}):
                         raise RuntimeError(f"{region.name} refuses {query} at the end")
-
-    # Faults
-
-    def restart(self, region, names, wipe):
-        self.note(f"{'wipe' if wipe else 'kill'} {names}")
-        for name in names:
-            region.kill(name)
-            if wipe:
-                region.wipe(name)
-        time.sleep(2)
-        with ThreadPoolExecutor() as pool:
-            list(pool.map(region.start, names))
-
-    @contextmanager
-    def paused(self, region, names):
-        self.note(f"pause {names}")
-        for name in names:
-            region.pause(name)
-        try:
-            yield
-        finally:
-            for name in names:
-                region.resume(name)
-
-    @contextmanager
-    def cut(self):
-        outage = self.draw.choice(["blackhole", "refuse"])
-        self.note(f"cut the link: {outage}")
-        cut_link(self.leader, outage)
-        try:
-            yield
-        finally:
-            cut_link(self.leader, None)
-            self.note("mend the link")
-
-    @contextmanager
-    def hostile_stores(self):
-        for region in self.regions:
-            region.fault("hostile", HOSTILE)
-        try:
-            yield
-        finally:
-            for region in self.regions:
-                region.fault("hostile", None)
-
-    @contextmanager
-    def failing_nodes(self):
-        """One node after another in each region is killed, wiped or paused."""
-        over = threading.Event()
-
-        def strike(region, draw):
-            while not over.wait(draw.uniform(0, 4)):
-                names = [draw.choice(region.nodes())]
-                if draw.random() < 0.6:
-                    self.restart(region, names, wipe=draw.random() < 0.5)
-                else:
-                    with self.paused(region, names):
-                        over.wait(draw.uniform(1, 14))
-
-        with ThreadPoolExecutor() as pool:
-            strikers = [
-                pool.submit(strike, region, random.Random(self.draw.random()))
-                for region in self.regions
-            ]
-            try:
-                yield
-            finally:
-                over.set()
-            for striker in strikers:
-                striker.result()
 
     def merge_for(self, seconds):
         end = time.monotonic() + seconds
