@@ -118,6 +118,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Synonyms, phrase boosts, fuzzy words and highlights](scoring-layered-text.md): clauses within clauses, without Lucene's scorers.
 - [Scoring in batches](scoring-in-batches.md): one expression for functions and scripts, cheaper groups and distances, and idle cores.
 - [Learned ranking](learned-ranking.md): one window for all shards, trees without branches, and models in the bucket.
+- [From judged searches to a model](ranking-recipe.md): a small gain, and a split that hid how small.
 - [What a search waits for](first-touches.md): first touches and not cold code; a shared floor and batches, tried; three real shards in one process.
 - [Essential words, and functions over common words](essential-words.md): MaxScore for any formula.
 - [What a call costs outside its matching](passing-calls.md): fewer wake-ups and rounds, facets added up by relays, and little gain in CPU.
