@@ -56,7 +56,29 @@ We suspected that raising the interval beside a stuck writer of 0.5.0 could hide
 
 On two real nodes, with a primary of 0.5.0 that could store no pack, the replica used to answer without the write for all 18 s that we watched. Now it refuses after 8 to 10 s. With a healthy primary of 0.5.0 under load, health stayed green through the raise. That was one run of each.
 
-Writes of the first seconds after a raise may so become visible early, but only to the cost of one checkpoint, and only while the writer does not answer questions. A copy that starts after the raise never knew the old interval. That stays a known issue, which an interval in each record would end at level 3.
+Writes of the first seconds after a raise may so become visible early, but only to the cost of one checkpoint, and only while the writer does not answer questions.
+
+### A copy that never saw the old interval
+
+A copy that started after the raise went by the new interval, and answered without the write. Only -1 was affected. Under any other interval a record that nobody can date is 10,000 days old, and so due already.
+
+| Way | Against it |
+|---|---|
+| Put the interval into each record | It is right only at level 3, and a writer of 0.5.0 is half of the case |
+| The catalog keeps the old interval until each shard has published past the raise | A node of 0.5.0 that stores the raise would keep nothing. Somebody must also watch all shards, and write the catalog again |
+| **A copy that starts takes the interval to have been raised from 0 just then** | Chosen. It stores nothing, and the rule for a raise does the rest |
+
+We then looked for other ways to miss an interval, and found three. The simulator's judge caught each before its fix. `model/raised-interval.pml` has the first two.
+
+| The copy | Now |
+|---|---|
+| Was paused while the interval was lowered and raised again | Ten seconds without a proof count as a start |
+| Asked a deposed writer after the raise, which ended its doubt, while the successor had taken a write before it | A new term brings the doubt back, unless the old one was proven since the raise |
+| Looked at the interval once a second, and it was short for less than that | It looks at each new catalog |
+
+A lowered interval still binds a copy only once its node has that catalog, as before.
+
+The cost falls on an index with -1 that has unpublished writes, on a copy that has just started, while its writer answers no question. It refuses until those writes are published. That takes one checkpoint beside a healthy writer of 0.5.0, one takeover after a death, and up to 30 s in a second region, which cannot ask the leader to publish. A test used to require that such a copy answers. Its bucket is the same as after a raise, so no rule that stores nothing could pass both.
 
 ## What it costs
 

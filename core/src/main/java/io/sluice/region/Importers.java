@@ -81,6 +81,7 @@ final class Importers {
     /** Stops and starts copies as their indices are paused and resumed. */
     void onCatalog() {
         if (follower == null) return;
+        follower.onCatalog();
         follower.keep(running.values().stream()
                 .filter(this::isFollowing)
                 .map(Importer::source)

@@ -168,8 +168,9 @@ public final class Replication {
         turns.hasten(shard);
     }
 
-    /** The catalog has changed, and an index may be gone or have begun an era. */
+    /** The catalog has changed, and an index may be gone, have begun an era or have another refresh interval. */
     public void onCatalog() {
+        follower.onCatalog();
         roles.forEach((shard, role) -> {
             if (node.host().isDeleted(shard) || role.isOfPastEra()) role.onLayout();
         });

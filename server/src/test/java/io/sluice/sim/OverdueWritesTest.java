@@ -1,7 +1,6 @@
 package io.sluice.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
@@ -176,19 +175,69 @@ final class OverdueWritesTest {
         assertAnswerUntil(dueAt + 60_000, List.of(IDLE, RARE));
     }
 
-    /** Shows a known issue: nothing that is stored says which interval the write had. */
-    @Test
-    void aCopyThatStartsAfterTheRaiseAndCannotAskTheWriterGoesByTheNewInterval() {
+    @ParameterizedTest
+    @EnumSource(names = {"UPLOADS_FAIL_UNDER_AN_EARLIER_RELEASE", "WRITER_DIES", "WRITER_IS_PAUSED"})
+    void norForACopyThatStartsAfterTheRaise(Stall stall) {
+        network.refuseAction(ASKING);
         failUploads(writer);
         write(BUSY);
-        writer.run().fibers.kill();
-        setRefreshMillis(BUSY, -1);
+        begin(stall);
+        SHARDS.forEach(shard -> setRefreshMillis(shard, -1));
+        restart(replica);
 
-        assertThatThrownBy(() -> {
-                    restart(replica);
-                    world.runFor(12_000);
-                })
-                .hasStackTraceContaining("P3");
+        assertAnswerUntil(world.now() + 30_000, List.of(IDLE, RARE));
+        assertThat(serves(replica, BUSY)).isFalse();
+    }
+
+    @Test
+    void norIfTheIntervalWasShortOnlyForAMomentOrWhileTheCopyWasPaused() {
+        world.runFor(3_000);
+        replica.run().fibers.pause(15_000, false);
+        setRefreshMillis(RARE, 1_000);
+        failUploads(writer);
+        write(RARE);
+        writer.run().fibers.kill();
+        setRefreshMillis(RARE, -1);
+        world.runFor(18_000);
+
+        assertAnswerUntil(world.now() + 30_000, List.of(IDLE, BUSY));
+        runningNodes().forEach(node -> assertThat(serves(node, RARE)).isFalse());
+    }
+
+    @Test
+    void norForACopyThatAsksADeposedWriterAfterTheRaise() {
+        for (SimNode unaware : List.of(writer, replica)) {
+            unaware.storeFaults().refused = _ -> true;
+            network.cut(successor.name(), unaware.name(), 600_000);
+            network.cut(rival.name(), unaware.name(), 600_000);
+        }
+        assign(successor, promises.history(BUSY).ownerTerm, List.of(successor));
+        world.runFor(2_000);
+        failUploads(successor);
+        CompletableFuture<Void> write =
+                clients.write(BUSY, successor.run().primaries.get(BUSY));
+        world.runUntil(write::isDone, 2_000);
+        assertThat(write).isCompleted();
+        successor.run().fibers.kill();
+        setRefreshMillis(BUSY, -1);
+        world.runFor(2_500);
+        replica.storeFaults().refused = _ -> false;
+        world.runFor(30_000);
+
+        assertThat(serves(replica, BUSY)).isFalse();
+        assertThat(serves(replica, IDLE)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyThatStartsBesideAHealthyWriterServesWhateverTheInterval(boolean silent) {
+        if (silent) network.refuseAction(ASKING);
+        setRefreshMillis(IDLE, 25_000);
+        world.every(130, () -> SHARDS.forEach(this::send));
+        world.runFor(3_000);
+        restart(replica);
+
+        assertAnswerUntil(world.now() + 50_000, SHARDS);
     }
 
     @Test
@@ -238,7 +287,12 @@ final class OverdueWritesTest {
         assertThat(ageMillis(replica, BUSY))
                 .isLessThan(TimeValues.parse("max_staleness", "20000d").toMillis());
         assertThat(serves(replica, IDLE)).isTrue();
-        assertThat(serves(replica, RARE)).isTrue();
+        // The bucket is just as it would be if the interval had been raised after this write.
+        assertThat(serves(replica, RARE)).isFalse();
+
+        assign(successor, promises.history(RARE).ownerTerm);
+        world.runFor(3_000);
+        assertAnswerUntil(world.now() + 30_000, SHARDS);
     }
 
     @Test
@@ -433,6 +487,7 @@ final class OverdueWritesTest {
 
     private void setRefreshMillis(ShardId shard, long millis) {
         nodes.forEach(node -> node.setRefreshMillis(shard, millis));
+        runningNodes().forEach(node -> node.run().fibers.deliver(0, node.run().replication::onCatalog));
     }
 
     private void write(ShardId shard) {
@@ -456,6 +511,10 @@ final class OverdueWritesTest {
     }
 
     private void assign(SimNode primary, long replacesTerm) {
+        assign(primary, replacesTerm, nodes);
+    }
+
+    private void assign(SimNode primary, long replacesTerm, List<SimNode> told) {
         SortedMap<String, Layout.Member> members = new TreeMap<>();
         nodes.forEach(node -> members.put(
                 node.name(),
@@ -467,6 +526,6 @@ final class OverdueWritesTest {
         for (ShardId shard : SHARDS)
             assignments.put(shard, new Layout.Assignment(primary.name(), replacesTerm, false, replicas, List.of()));
         Layout layout = new Layout(1, ++layouts, "", members, assignments);
-        nodes.forEach(node -> node.run().fibers.deliver(0, () -> node.run().view.accept(layout)));
+        told.forEach(node -> node.run().fibers.deliver(0, () -> node.run().view.accept(layout)));
     }
 }

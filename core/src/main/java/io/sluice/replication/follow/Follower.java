@@ -192,6 +192,10 @@ public final class Follower {
         if (copy != null) copy.close();
     }
 
+    public void onCatalog() {
+        inOrder.values().forEach(copy -> copy.unseen().onCatalog());
+    }
+
     public List<NodeStatus.CopyStatus> status() {
         return inOrder.values().stream()
                 .filter(Copy::isOpen)

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * at which it knew of all writes. Every moment here is on this node's clocks, and is never later than the truth.
  *
  * <p>It covers the term of the newest checkpoint that the copy has heard of. {@link Proofs} rule out later terms, since a primary
- * publishes before it acknowledges a write. {@code model/unseen-writes.pml} checks this. Any thread may call {@link #currentAsOf()}.
+ * publishes before it acknowledges a write. {@code model/unseen-writes.pml} and {@code raised-interval.pml} check this. Any thread may
+ * call {@link #currentAsOf()}.
  */
 final class UnseenWrites {
     /** Where a log ends that may still grow. */
@@ -25,6 +26,9 @@ final class UnseenWrites {
 
     /** A copy that is this far behind jumps to the newest checkpoint, so the times between are of no use. */
     private static final int MAX_PENDING = 1_024;
+
+    /** Nothing stored says which interval an index had, so one that the copy may have missed counts as the shortest possible. */
+    private static final long ANY_INTERVAL = 0;
 
     /** The writes of a checkpoint, and those of its term up to a sequence number. */
     private record Position(CheckpointId checkpoint, long seqNo) {}
@@ -43,10 +47,11 @@ final class UnseenWrites {
     private Moment knownAsOf;
 
     /** The shortest interval since {@link #knownAsOf}, which a write that it does not know of may have been taken under. */
-    private long shortestMillis = Freshness.NEVER_DUE_MILLIS;
+    private long shortestMillis = ANY_INTERVAL;
 
-    private long lastSeenMillis = Freshness.NEVER_DUE_MILLIS;
+    private long lastSeenMillis = ANY_INTERVAL;
     private Moment raisedBy;
+    private Moment lastProven;
 
     /** The last write that it has read in the log and given a shorter interval than today's, or -1. */
     private long doubtedSeqNo = -1;
@@ -62,6 +67,7 @@ final class UnseenWrites {
         this.refreshMillis = refreshMillis;
         this.knownAsOf = longAgo;
         this.raisedBy = longAgo;
+        this.lastProven = now;
         this.currentAsOf = longAgo;
     }
 
@@ -79,6 +85,10 @@ final class UnseenWrites {
 
     /** Brings {@link #currentAsOf()} up to date, given the copy's proof of its checkpoint. */
     void review(Moment proven) {
+        // A node that was paused or cut off may have missed changes of the catalog.
+        if (proven.millis() - lastProven.millis() > Freshness.LIMIT_MILLIS)
+            lastSeenMillis = shortestMillis = ANY_INTERVAL;
+        lastProven = lastProven.orYounger(proven);
         if (applied.checkpoint().term() > term()) return;
         long interval = refreshMillis.getAsLong();
         Moment bound = unread == null ? proven : proven.orEarlier(knownAsOf.plus(shortestInterval()));
@@ -126,6 +136,8 @@ final class UnseenWrites {
             doubtedSeqNo = -1;
             // The term acknowledged no write while an earlier term's checkpoint was the latest.
             knownAsOf = proven != null && applied.checkpoint().term() < term() ? proven : longAgo;
+            // Whatever the last term's writer has said since a raise, this term may have taken writes before it.
+            if (knownAsOf.millis() < raisedBy.millis()) shortestMillis = ANY_INTERVAL;
             setUnread(log);
         } else if (checkpoint.term() == term() && unread != null) {
             if (log == null || log.from() > unread.from()) learn(checkpoint, -1, knownAsOf, shortestInterval());
@@ -199,7 +211,12 @@ final class UnseenWrites {
         return unread == null || awaitsPublishing ? 0 : knownAsOf.plus(interval).ageMillis();
     }
 
-    /** A raised interval counts only once it knows of all the writes from before it heard of that. */
+    /** The interval may have changed, and may change back before anything else asks for it. */
+    void onCatalog() {
+        shortestInterval();
+    }
+
+    /** A raised interval counts only once it knows of all the writes from before it heard of that. So does the first that it sees. */
     private long shortestInterval() {
         long interval = refreshMillis.getAsLong();
         if (interval > lastSeenMillis) raisedBy = Moment.now(longAgo.clock());
