@@ -43,9 +43,33 @@ At indexing, such a chain stores pairs of words from different synonyms, and los
 
 No one guard character is right for a filter that reads its neighbours. So for normalizers with a pattern or a transform, each run of text is normalized beside a sign, a letter and a digit, and every form is searched. A regular expression is now taken apart into branches, groups and repeats, far enough to know which text can end the value. That replaced the special case for expressions that are wildcards in disguise.
 
-We considered trying each character that a wildcard could stand for, so that `p?one` would find a `phone` that became `fone`. But then `p*` must find "fish", since the index cannot tell it from "phish". That miss stays.
+### A wildcard inside replaced text
+
+With `ph` replaced by `f`, `p?one` does not find "phone". That was listed as a wrong answer, and we looked for a cure twice.
+
+| Option | Why not |
+|---|---|
+| Try each character that a wildcard could stand for | Then `p*` must find "fish", since the index cannot tell it from "phish" |
+| Also match the value as written, by the source or a second field | "phone" and "fone" are one term to `term`, sorts and facets, and would differ here. It needs a third meaning for `P?one` under `lowercase`. And it adds hits to a deletion by query that OpenSearch spares |
+
+So it is no fault: a pattern describes the term. We asked OpenSearch 3.5, with a `mapping` character filter. It does not find "phone" by `p?one`, `*hone`, the expression `p.one` or the prefix `p`, and finds it by `ph?ne`, `?one` and `f*`. `NormalizedPatternsTest` holds Sluice to those seven answers, and the manual states the rule.
+
+## Synonyms moved a document's words together
+
+After `stop`, `synonym_graph` closes the gap ahead of a match, so `stand tv` found "stand for tv". Long forms share positions too: `big york` found "ny", and `television stand` found "tv stand". We had judged the sources too dear, without measuring.
+
+| Option | Why, or why not |
+|---|---|
+| Keep the gap when indexing, in a new `Edition` | It costs a search nothing. But it mends neither stored indices nor the shared positions. Not built; it would spare the reading where all rules are single words |
+| **Let the source confirm each hit that is in doubt** | Chosen. It is the check that a query's own gaps already had |
+
+A hit is in doubt only if the field is indexed with synonyms, and the phrase has a word of a rule. That rule must have several words, or follow a filter that drops words. The check asks only that some path through the document spells the phrase. It may begin inside a synonym, so that no right hit of OpenSearch is lost.
+
+On 20,000 titles of 12 words, `stand tv` went from 219 hits to 208. It took 95, 96 and 85 ms against 83, 87 and 71, on busy cores and in a test's rig that takes 50 ms for any phrase. That is about 50 µs a hit, so counting 10,000 hits takes half a second. Synonyms in the search analyzer cost none of it.
+
+Our first version also judged fields with `unique`, and three of `WordRulesTest`'s 120 shops then missed hits of OpenSearch. That filter is meant to drop a text's words, so such fields keep their positions' answer. 500 shops now pass, with the judge unchanged.
 
 ## What is left
 
-- Synonyms at indexing also close gaps in documents, so `stand tv` finds "stand for tv" there. Only the source of every hit could tell, for any phrase with a word of any rule. We judged that too dear for so common an analyzer, without measuring it.
-- The time of the new readings was not measured. A text without synonyms or split words does not reach them.
+- A phrase with `slop` still goes by positions, since Lucene's slop lets words change places and the check by source does not.
+- The time of the other readings was not measured. A text without synonyms or split words does not reach them.

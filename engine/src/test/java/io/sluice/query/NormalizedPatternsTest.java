@@ -185,13 +185,14 @@ class NormalizedPatternsTest {
                 .hasMessageContaining("too many forms");
     }
 
-    /** Shows a known issue: the term no longer says which characters were replaced, and a wildcard stands for those of the term. */
+    /** OpenSearch 3.5 gives each of these answers. Values with one term must match alike, and "fone" has no {@code p}. */
     @ParameterizedTest
-    @CsvSource({"wildcard, p?one", "wildcard, *hone", "regexp, p.one"})
-    void aPatternMissesItsValueIfAWildcardCutsWhatAFilterReplaces(String type, String pattern) throws IOException {
+    @CsvSource({"wildcard, p?one", "wildcard, *hone", "regexp, p.one", "prefix, p"})
+    void aWildcardStandsForCharactersOfTheNormalizedTerm(String type, String pattern) throws IOException {
         List<String> values = List.of("phone");
         MemoryIndex index = index("sound", values);
-        assertThat(found(index, values, clause("wildcard", "k", "ph?ne"))).isEqualTo(values);
+        for (String ofTheTerm : List.of("ph?ne", "?one", "f*"))
+            assertThat(found(index, values, clause("wildcard", "k", ofTheTerm))).isEqualTo(values);
         assertThat(found(index, values, clause(type, "k", pattern))).isEmpty();
     }
 }

@@ -35,6 +35,7 @@ final class TangledSynonymsTest {
                 {"analysis": {"filter": {
                    "same": {"type": "synonym_graph", "synonyms": ["ny, big apple, new york, new york city", "tv, television set"]},
                    "plain": {"type": "synonym", "synonyms": ["ny, big apple, new york, new york city", "tv, television set"]},
+                   "single": {"type": "synonym_graph", "synonyms": ["sofa, couch"]},
                    "brands": {"type": "synonym_graph", "synonyms": ["ytv, york tv", "tee, a shirt"]},
                    "places": {"type": "synonym_graph", "synonyms": ["東京都, 首都", "北京 => 北平"]},
                    "pairs": {"type": "shingle", "output_unigrams": false}},
@@ -68,6 +69,12 @@ final class TangledSynonymsTest {
             same cjk_bigram    ; same cjk_bigram ; york tv  ; new york tv 大学      ; new york cheap tv
             stop same          ; stop same    ; stand for tv ; stand for tv        ; stand tv
             stop               ; stop same    ; stand for tv ; stand for tv        ; stand tv
+            stop same          ; stop same    ; stand tv    ; stand television set ; stand for tv
+            stop same flatten_graph ; stop    ; stand tv    ; stand tv             ; stand for the tv
+            stop plain         ; stop plain   ; stand tv    ; oak stand tv         ; stand for tv
+            stop single        ; stop single  ; red couch   ; red sofa             ; red and sofa
+            same flatten_graph ; same         ; big york    ; big york             ; ny
+            plain              ; lowercase    ; television stand ; television stand ; tv stand
             """)
     void aPhraseFindsAndMarksItsText(String indexing, String searching, String text, String right, String wrong)
             throws IOException {
@@ -136,15 +143,6 @@ final class TangledSynonymsTest {
             rig.load("{'title': 'ny tv'}");
             assertThat(find(rig, "title", "ny tv")).containsExactly("0");
             assertThat(find(rig, "title", "new york tv")).isEmpty();
-        }
-    }
-
-    /** Shows a known issue: the index has the words side by side. */
-    @Test
-    void synonymsAtIndexingCloseTheGapOfAStopWordInADocument() throws IOException {
-        try (SearchRig rig = open("stop same", "stop same")) {
-            rig.load("{'title': 'stand for tv'}");
-            assertThat(find(rig, "title", "stand tv")).containsExactly("0");
         }
     }
 

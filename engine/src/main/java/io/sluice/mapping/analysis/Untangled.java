@@ -48,8 +48,7 @@ public final class Untangled {
         if (!(indexing instanceof Chain.Built custom) || !custom.has(Trait.ADDS_SYNONYMS)) return 0;
         Analyzer untangled = custom.untangled();
         if (untangled == null) return 0;
-        var graph = new WholeGraph();
-        var _ = graph.during(() -> AnalyzedWord.of(untangled, phrase, meter));
+        WholeGraph graph = graphOf(untangled, phrase, meter);
         List<Filter> steps =
                 custom.chain().filters().stream().filter(Untangled::movesWords).toList();
         if (steps.size() == 1) {
@@ -60,6 +59,31 @@ public final class Untangled {
         boolean overlays = steps.subList(0, steps.size() - 1).stream()
                 .anyMatch(step -> step.kind() == Kind.SYNONYMS && !step.traits().contains(Trait.BRANCHES));
         return graph.widestSynonym(otherWords) > 0 || (overlays && graph.widestSynonym(true) > 1) ? ANY_DISTANCE : 0;
+    }
+
+    /**
+     * Whether the synonyms of an index's analyzer can put words of this phrase side by side that a document has apart. They close the gap
+     * of a word that was dropped ahead of them, and the words of two long forms share their positions. Under {@code unique} the index is
+     * meant to differ from the text, so the text cannot judge a hit.
+     */
+    public static boolean mayJoin(Analyzer indexing, String phrase, boolean otherWords, AnalysisMeter meter) {
+        if (Trait.KEEPS_TOKENS.isOf(indexing)) return false;
+        if (displacement(indexing, phrase, otherWords, meter) > 0) return true;
+        if (!(indexing instanceof Chain.Built custom) || !dropsBeforeSynonyms(custom.chain())) return false;
+        Analyzer untangled = custom.untangled();
+        return untangled != null && graphOf(untangled, phrase, meter).widestSynonym(otherWords) > 0;
+    }
+
+    private static boolean dropsBeforeSynonyms(Chain chain) {
+        return chain.filters().stream()
+                .dropWhile(step -> !step.traits().contains(Trait.DROPS))
+                .anyMatch(step -> step.kind() == Kind.SYNONYMS);
+    }
+
+    private static WholeGraph graphOf(Analyzer untangled, String phrase, AnalysisMeter meter) {
+        var graph = new WholeGraph();
+        var _ = graph.during(() -> AnalyzedWord.of(untangled, phrase, meter));
+        return graph;
     }
 
     private static boolean movesWords(Filter step) {

@@ -25,8 +25,11 @@ final class DocumentGraph {
 
     private final AnalysisMeter meter;
 
-    /** @param untangled see {@link io.sluice.mapping.analysis.Untangled} */
-    DocumentGraph(Analyzer untangled, String text, AnalysisMeter meter) {
+    /**
+     * @param untangled see {@link io.sluice.mapping.analysis.Untangled}
+     * @param wholeSynonyms false to treat the words of synonyms as the text's own
+     */
+    DocumentGraph(Analyzer untangled, String text, boolean wholeSynonyms, AnalysisMeter meter) {
         this.meter = meter;
         var ownNodes = new BitSet();
         int node = -1;
@@ -34,9 +37,9 @@ final class DocumentGraph {
             node = Math.max(0, node + token.increment());
             int to = node + token.span();
             while (edges.size() <= to) edges.add(new ArrayList<>(1));
-            boolean synonym = WholeGraph.isSynonym(token.type());
+            boolean synonym = wholeSynonyms && WholeGraph.isSynonym(token.type());
             edges.get(node).add(new Edge(to, WholeGraph.isDropped(token.type()) ? null : token.text(), synonym));
-            insideASynonym.set(node + 1, to);
+            if (wholeSynonyms) insideASynonym.set(node + 1, to);
             if (synonym) continue;
             ownNodes.set(node);
             ownNodes.set(to);

@@ -131,7 +131,7 @@ final class FieldQueryBuilder extends QueryBuilder {
         var untangled = new UntangledPhrase(scope, words, analyzer, slop, phraseExpansions);
         return scope.meter()
                 .run(() -> scope.further(() -> {
-                    Query right = spoiled ? untangled.withGapsKept(phrase, text) : phrase;
+                    Query right = untangled.confirmed(phrase, text, spoiled);
                     Query missed = untangled.beyond(phrase, text);
                     return missed == null ? right : Queries.best(List.of(right, new FurtherReading(missed)), 0);
                 }));

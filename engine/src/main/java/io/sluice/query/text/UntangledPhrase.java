@@ -34,7 +34,7 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
         if (untangled == null) return null;
         WordGraph graph = WordGraph.of(untangled, field.name(), text, scope);
         List<List<Wording>> stretches = graph.isMended() ? GraphPhrase.trimmed(graph.stretches()) : List.of();
-        int length = stretches.stream().mapToInt(UntangledPhrase::longest).sum();
+        int length = lengthOf(stretches);
         if (length == 0) return null;
         long displacement = length == 1 ? 0 : displacement(text, graph);
         if (displacement == 0 && !(tangles && graph.isMisreadBy(searching))) return null;
@@ -43,15 +43,18 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
 
     /** How far the field's synonyms can move a word of any form of the text. */
     int displacement(String text, WordGraph graph) {
-        // An unfinished word can become one that a rule has.
-        boolean otherWords = expansions > 0 || (graph.hasSynonyms() && !searching.equals(field.analyzer()));
-        return Untangled.displacement(field.analyzer(), text, otherWords, scope.meter());
+        return Untangled.displacement(field.analyzer(), text, hasOtherWords(graph), scope.meter());
+    }
+
+    /** An unfinished word can become one that a rule has. */
+    private boolean hasOtherWords(WordGraph graph) {
+        return expansions > 0 || (graph.hasSynonyms() && !searching.equals(field.analyzer()));
     }
 
     /** The same for a phrase that is analyzed already. */
     @Nullable
     Query beyond(Query found, List<List<Wording>> stretches, long displacement) {
-        int length = stretches.stream().mapToInt(UntangledPhrase::longest).sum();
+        int length = lengthOf(stretches);
         // The other readings are opened a second time.
         for (int number = 1; number <= length; number++) scope.phrases().onToken(number, 1, 1);
         List<List<Wording>> start = startOf(stretches);
@@ -64,31 +67,44 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
                 new FurtherReading(displacement == Untangled.ANY_DISTANCE ? words.anywhere(start) : words.build(start)),
                 new FurtherReading(found),
                 displacement > 0 || isCut
-                        ? new SourcePhrase(scope.schema(), field, stretches, slop, expansions > 0)
+                        ? new SourcePhrase(scope.schema(), field, stretches, slop, expansions > 0, true)
                         : null);
     }
 
     /**
-     * The hits of a phrase over a spoiled graph that have room for its stop words. Lucene's filters and OpenSearch's spans lose the gap
-     * beside a synonym or a split word. Only hits are taken away, and no score changes.
+     * The hits that truly have the phrase. Lucene's filters and OpenSearch's spans lose a query's gap beside a synonym or a split word,
+     * and synonyms at indexing move a document's words together. Only hits are taken away, and no score changes.
+     *
+     * @param spoiled whether filters may have left Lucene a graph whose paths are not the text's
      */
-    Query withGapsKept(Query phrase, String text) {
-        Analyzer untangled = Untangled.of(searching);
-        if (untangled == null || !(Trait.DROPS.isOf(searching) || Trait.SHIFTS_NODES.isOf(searching))) return phrase;
+    Query confirmed(Query phrase, String text, boolean spoiled) {
+        boolean mayLoseGaps = spoiled && (Trait.DROPS.isOf(searching) || Trait.SHIFTS_NODES.isOf(searching));
+        // Without a gap between its values, a field has phrases that no one value has.
+        boolean mayJoin = slop == 0 && field.positionGap() > 0 && Trait.ADDS_SYNONYMS.isOf(field.analyzer());
+        Analyzer untangled = mayLoseGaps || mayJoin ? Untangled.of(searching) : null;
+        if (untangled == null) return phrase;
         WordGraph graph = WordGraph.of(untangled, field.name(), text, scope);
         List<List<Wording>> stretches = GraphPhrase.trimmed(graph.withCutPaths());
-        boolean hasGap = stretches.stream()
-                .flatMap(List::stream)
-                .anyMatch(way -> way.words() < way.positions().size());
-        if (!hasGap || (Trait.TANGLES_PATHS.isOf(searching) && !graph.isMisreadBy(searching))) return phrase;
-        Query gapped = withGaps(phrase, stretches);
-        if (gapped == null) return phrase;
+        Query check = null;
+        if (mayLoseGaps && hasGap(stretches) && (!Trait.TANGLES_PATHS.isOf(searching) || graph.isMisreadBy(searching)))
+            check = withGaps(phrase, stretches);
+        else if (mayJoin
+                && lengthOf(stretches) > 1
+                && Untangled.mayJoin(field.analyzer(), text, hasOtherWords(graph), scope.meter()))
+            check = bySource(phrase, stretches);
+        if (check == null) return phrase;
         Query both = new BooleanQuery.Builder()
                 .add(phrase, Occur.MUST)
-                .add(new FurtherReading(gapped), Occur.FILTER)
+                .add(new FurtherReading(check), Occur.FILTER)
                 .build();
         // A bare list of clauses would be given a [minimum_should_match].
         return new DisjunctionMaxQuery(List.of(both), 0);
+    }
+
+    private static boolean hasGap(List<List<Wording>> stretches) {
+        return stretches.stream()
+                .flatMap(List::stream)
+                .anyMatch(way -> way.words() < way.positions().size());
     }
 
     /** It goes by the source if the stored positions may have lost the gap too. Null if that cannot tell either. */
@@ -101,11 +117,14 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
                     .build(start);
         }
         // In a source, slop lets no words change places.
-        if (slop > 0 || Untangled.of(indexing) == null) return null;
+        return slop > 0 || Untangled.of(indexing) == null ? null : bySource(phrase, stretches);
+    }
+
+    private Query bySource(Query phrase, List<List<Wording>> stretches) {
         // The phrase is opened a second time.
-        int length = stretches.stream().mapToInt(UntangledPhrase::longest).sum();
+        int length = lengthOf(stretches);
         for (int number = 1; number <= length; number++) scope.phrases().onToken(number, 1, 1);
-        var check = new SourcePhrase(scope.schema(), field, stretches, 0, expansions > 0);
+        var check = new SourcePhrase(scope.schema(), field, stretches, 0, expansions > 0, false);
         return new UntangledPhraseQuery(field.name(), new FurtherReading(phrase), MatchNoDocsQuery.INSTANCE, check);
     }
 
@@ -117,6 +136,10 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
             if (terms > MOST_TERMS) break;
         }
         return stretches.subList(0, end);
+    }
+
+    private static int lengthOf(List<List<Wording>> stretches) {
+        return stretches.stream().mapToInt(UntangledPhrase::longest).sum();
     }
 
     private static int longest(List<Wording> stretch) {
