@@ -1,4 +1,4 @@
-// Drives the status page in Chromium. MonitoringIT starts the cluster, with a replica that is cut off from the store.
+// Drives the status page in Chromium. MonitoringIT starts the cluster, with a job, a snapshot, and a replica that is cut off from the store.
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
@@ -120,6 +120,46 @@ test("rates and latencies are those of all nodes, and a restart takes nothing of
   assert.match(await page.locator("#traffic").innerText(), /median ≤ 5 ms[^]*2.0 failed, 4.0 rejected, 0 invalid/);
   assert.equal(await figure(page, "Write latency").innerText(), "–");
   assert.deepEqual(problems, []);
+});
+
+test("a graph keeps a peak that has passed", async () => {
+  const lags = [500, 7000];
+  const { page, problems } = await open(() => {
+    const status = cluster("a", 1);
+    status.indices[0].shards[0].copies[1].lag_millis = lags.shift() ?? 0;
+    return status;
+  });
+  await figure(page, "Worst lag").getByText("0.0 s").waitFor();
+  const [caption, line] = await inOneDrawing(page, (body) => {
+    const tile = [...body.querySelectorAll(".tiles section")].find((each) => each.textContent.includes("Worst lag"));
+    return [tile.querySelector(".graph").innerText, tile.querySelector("path").getAttribute("d")];
+  });
+  assert.match(caption, /peak\s7\.0 s/);
+  const heights = [...line.matchAll(/,([\d.]+)/g)].map(([, fromTop]) => Math.round(100 - fromTop));
+  assert.deepEqual(heights.slice(0, 3), [7, 100, 0]);
+  assert.deepEqual(problems, []);
+});
+
+test("a real cluster's job, snapshot and releases are shown", async () => {
+  const { page, problems } = await open();
+  await page.locator("#jobs").getByText("1 of 2").waitFor();
+  assert.match(await page.locator("#jobs").innerText(), /update-by-query \[items]/);
+  await page.locator("#snapshots tr", { hasText: "monday" }).getByText("success").waitFor();
+  await page
+    .locator("#level")
+    .getByText(/^feature level \d+$/)
+    .waitFor();
+  assert.match(await page.locator("#nodes tr").nth(1).innerText(), new RegExp(`\\t${env.SLUICE_RELEASE}\\t`));
+  assert.deepEqual(problems, []);
+});
+
+test("a list that cannot be had says so, and the rest stays current", async () => {
+  const { page } = await open();
+  await page.route("**/_cat/snapshots/**", (route) => route.fulfill({ status: 503 }));
+  await page.reload();
+  await page.locator("#snapshots").getByText("Unknown (HTTP 503)").waitFor();
+  await page.locator("#jobs table").waitFor();
+  assert.ok(await page.locator("#error").isHidden());
 });
 
 test("names stay text", async () => {

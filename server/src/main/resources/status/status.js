@@ -1,7 +1,12 @@
-// Draws /_cluster/status. Text from the cluster enters the page only as text nodes.
+// Draws /_cluster/status.
+import { byId, element, gauge, marked, note, percent, seconds, size, table, whole } from "./elements.js";
+import { graph } from "./graphs.js";
 import { noteTraffic, recentCpu, recentTraffic } from "./traffic.js";
+import { drawWork } from "./work.js";
 
 const POLL_MILLIS = 2000;
+/** Listing jobs and snapshots takes requests to the store. */
+const WORK_POLL_MILLIS = 10_000;
 const WORST_ROWS = 12;
 const CAUSES_SHOWN = 3;
 /** The controller hands out shares this large when the store has no cap. */
@@ -9,34 +14,11 @@ const UNCAPPED_SHARE = 1e6;
 const LOOKS_WORST_FIRST = ["refusing", "missing", "late", "loading", "behind", "fresh"];
 
 let cluster;
+let polledAt;
 let chosen;
 
-const byId = (id) => document.getElementById(id);
 const sum = (items, figure) => items.reduce((total, item) => total + (figure(item) ?? 0), 0);
-const whole = (value) => (value === undefined ? "–" : Math.round(value).toLocaleString("en"));
-const seconds = (millis) => (millis === undefined ? "–" : `${(millis / 1000).toFixed(1)} s`);
 const checkpoint = (of) => (of.term ? `${of.term}/${of.checkpoint}` : "–");
-
-function size(bytes) {
-  if (bytes === undefined) return "–";
-  const power = Math.min(4, Math.floor(Math.log10(Math.max(1, bytes)) / 3));
-  return `${(bytes / 1000 ** power).toFixed(power ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
-}
-
-function element(tag, properties, ...children) {
-  const made = Object.assign(document.createElement(tag), properties);
-  made.append(...children);
-  return made;
-}
-
-const note = (text) => element("span", { className: "note" }, text);
-const marked = (className, text) => [element("i", { className }), text];
-const gauge = (value, max, text) => [element("meter", { max, high: max * 0.85, optimum: 0, value }), text];
-
-function table(headings, rows) {
-  const row = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, ...[cell].flat())));
-  return element("table", {}, row("th", headings), ...rows.map((cells) => row("td", cells)));
-}
 
 function look(copy) {
   if (copy.state !== "serving") return copy.state;
@@ -46,35 +28,42 @@ function look(copy) {
 
 const wanted = (...names) => names.some((name) => name?.includes(byId("filter").value.trim()));
 
-const tile = ([title, value, detail, alarming]) =>
+/** `figure` is a number to draw over time, which `show` puts into words. */
+const tile = ({ title, figure, show, value = show(figure), detail, alarming }) =>
   element(
     "section",
     { className: alarming ? "alarming" : "" },
     note(title),
     element("strong", {}, value),
     note(detail),
+    ...(show ? [graph(title, polledAt, figure, show)] : []),
   );
 
 function trafficTiles(kind, one, many) {
   const rate = (value) => (value > 0 && value < 10 ? value.toFixed(1) : whole(value));
-  const latency = (millis) =>
-    millis === Infinity ? "over 30 s" : millis < 1000 ? `≤ ${millis} ms` : `≤ ${seconds(millis)}`;
+  const latency = (millis) => {
+    if (millis === undefined) return "–";
+    if (millis === Infinity) return "over 30 s";
+    return millis < 1000 ? `≤ ${millis} ms` : `≤ ${seconds(millis)}`;
+  };
   const now = recentTraffic(kind);
   const errors = now && now.failed + now.rejected + now.invalid;
   const median = now?.within(0.5);
   return [
-    [`${many} a second`, rate(now?.done), "over the last 10 s"],
-    [
-      `${one} latency, p99`,
-      median ? latency(now.within(0.99)) : "–",
-      median ? `median ${latency(median)}` : "no answers",
-    ],
-    [
-      `${one} errors a second`,
-      rate(errors),
-      ["failed", "rejected", "invalid"].map((outcome) => `${rate(now?.[outcome])} ${outcome}`).join(", "),
-      errors > 0,
-    ],
+    { title: `${many} a second`, figure: now?.done, show: rate, detail: "over the last 10 s" },
+    {
+      title: `${one} latency, p99`,
+      figure: now?.within(0.99),
+      show: latency,
+      detail: median ? `median ${latency(median)}` : "no answers",
+    },
+    {
+      title: `${one} errors a second`,
+      figure: errors,
+      show: rate,
+      detail: ["failed", "rejected", "invalid"].map((outcome) => `${rate(now?.[outcome])} ${outcome}`).join(", "),
+      alarming: errors > 0,
+    },
   ];
 }
 
@@ -83,33 +72,44 @@ function drawTiles(shards, copies) {
   const served = copies.filter((copy) => copy.proof_age_millis !== undefined);
   const used = sum(cluster.nodes, (node) => node.requests_per_second);
   const cap = sum(cluster.nodes, (node) => node.request_share);
+  const most = (figures) => (figures.length > 0 ? figures.reduce((a, b) => Math.max(a, b)) : undefined);
+  const cpus = cluster.nodes.map((node) => recentCpu(node.name)).filter((part) => part >= 0);
   const tiles = [
-    [
-      "Copies serving",
-      `${whole(count("serving"))} of ${whole(copies.length)}`,
-      ["refusing", "loading", "missing"].map((state) => `${count(state)} ${state}`).join(", "),
-    ],
-    [
-      "Worst lag",
-      seconds(served.length > 0 ? Math.max(...served.map((copy) => copy.lag_millis)) : undefined),
-      "a copy refuses searches at 10 s",
-      count("refusing") > 0,
-    ],
-    [
-      "Store requests a second",
-      whole(used),
-      cap >= UNCAPPED_SHARE ? "no cap" : `${whole((100 * used) / (cap || 1))}% of the budget of ${whole(cap)}`,
-    ],
-    [
-      "Merges in flight",
-      whole(sum(shards, (shard) => shard.merges_in_flight)),
-      `${size(sum(copies, (copy) => copy.bytes_behind))} left for copies to fetch`,
-    ],
-    [
-      "Nodes",
-      `${cluster.nodes.filter((node) => node.answers).length} of ${cluster.nodes.length}`,
-      `${whole(shards.length)} shards, ${size(sum(shards, (shard) => shard.copies[0].bytes))}`,
-    ],
+    {
+      title: "Copies serving",
+      value: `${whole(count("serving"))} of ${whole(copies.length)}`,
+      detail: ["refusing", "loading", "missing"].map((state) => `${count(state)} ${state}`).join(", "),
+    },
+    {
+      title: "Worst lag",
+      figure: most(served.map((copy) => copy.lag_millis)),
+      show: seconds,
+      detail: "copies refuse at 10 s",
+      alarming: count("refusing") > 0,
+    },
+    {
+      title: "CPU of the busiest node",
+      figure: most(cpus),
+      show: percent,
+      detail: `${percent(cpus.length > 0 ? sum(cpus, (part) => part) / cpus.length : undefined)} on average`,
+    },
+    {
+      title: "Store requests a second",
+      figure: used,
+      show: whole,
+      detail: cap >= UNCAPPED_SHARE ? "no cap" : `${percent(used / (cap || 1))} of the budget of ${whole(cap)}`,
+    },
+    {
+      title: "Merges in flight",
+      figure: sum(shards, (shard) => shard.merges_in_flight),
+      show: whole,
+      detail: `${size(sum(copies, (copy) => copy.bytes_behind))} left for copies to fetch`,
+    },
+    {
+      title: "Nodes",
+      value: `${cluster.nodes.filter((node) => node.answers).length} of ${cluster.nodes.length}`,
+      detail: `${whole(shards.length)} shards, ${size(sum(shards, (shard) => shard.copies[0].bytes))}`,
+    },
   ];
   byId("tiles").replaceChildren(...tiles.map(tile));
   const traffic = [...trafficTiles("searches", "Search", "Searches"), ...trafficTiles("writes", "Write", "Writes")];
@@ -204,7 +204,8 @@ function drawNodes() {
     share >= UNCAPPED_SHARE ? whole(used) : gauge(used, share, `${whole(used)} of ${whole(share)}`);
   const disk = (node) =>
     gauge(node.disk_bytes - node.free_disk_bytes, node.disk_bytes, `${size(node.free_disk_bytes)} free`);
-  const cpu = (used) => (used >= 0 ? gauge(used, 1, `${whole(100 * used)}%`) : "–");
+  const cpu = (used) => (used >= 0 ? gauge(used, 1, percent(used)) : "–");
+  const release = (report) => (report ? (report.release ?? "before 0.6.0") : "–");
   const rows = cluster.nodes
     .filter((node) => wanted(node.name, ...cluster.indices.map((index) => index.name)))
     .sort((a, b) => a.answers - b.answers || a.name.localeCompare(b.name, "en", { numeric: true }))
@@ -212,6 +213,7 @@ function drawNodes() {
       node.name,
       nodeState(node),
       node.zone,
+      release(cluster.traffic[node.name]),
       whole(node.primaries),
       whole(node.copies),
       cpu(recentCpu(node.name)),
@@ -220,7 +222,10 @@ function drawNodes() {
       node.answers ? disk(node) : "–",
     ]);
   byId("nodes").replaceChildren(
-    table(["Node", "State", "Zone", "Primaries", "Copies", "CPU", "Queue", "Store requests a second", "Disk"], rows),
+    table(
+      ["Node", "State", "Zone", "Release", "Primaries", "Copies", "CPU", "Queue", "Store requests a second", "Disk"],
+      rows,
+    ),
     ...cluster.nodes.flatMap((node) =>
       (node.problems ?? []).map((problem) => element("p", { className: "note" }, `${node.name}: ${problem}`)),
     ),
@@ -266,12 +271,17 @@ function showError(message) {
   document.body.classList.toggle("outdated", Boolean(message));
 }
 
+async function get(path) {
+  // Not a relative URL, since fetch refuses one that inherits a user name from the page's.
+  const answer = await fetch(location.origin + path, { signal: AbortSignal.timeout(10_000) });
+  if (!answer.ok) throw new Error(`HTTP ${answer.status}`);
+  return answer.json();
+}
+
 async function poll() {
   try {
-    // Not a relative URL, since fetch refuses one that inherits a user name from the page's.
-    const answer = await fetch(`${location.origin}/_cluster/status`, { signal: AbortSignal.timeout(10_000) });
-    if (!answer.ok) throw new Error(`HTTP ${answer.status}`);
-    cluster = await answer.json();
+    cluster = await get("/_cluster/status");
+    polledAt = Date.now();
     noteTraffic(cluster.traffic);
     byId("source").textContent = `as seen from ${cluster.node} at ${new Date().toLocaleTimeString()}`;
     draw();
@@ -282,5 +292,11 @@ async function poll() {
   setTimeout(poll, POLL_MILLIS);
 }
 
+async function pollWork() {
+  await drawWork(get);
+  setTimeout(pollWork, WORK_POLL_MILLIS);
+}
+
 byId("filter").oninput = draw;
 poll();
+pollWork();

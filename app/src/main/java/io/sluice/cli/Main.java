@@ -4,6 +4,7 @@ import io.sluice.bench.BenchCommand;
 import io.sluice.bench.DemoCommand;
 import io.sluice.check.CheckCommand;
 import io.sluice.error.Failures;
+import io.sluice.id.Release;
 import io.sluice.launch.DownCommand;
 import io.sluice.launch.StartCommand;
 import io.sluice.launch.UpCommand;
@@ -36,7 +37,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "sluice",
         description = "A search cluster whose replicas pull Lucene segments from a blob store.",
-        version = "Sluice 0.6.0",
+        version = "Sluice " + Release.VERSION,
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         scope = ScopeType.INHERIT,

@@ -4,6 +4,7 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.id.Release;
 import io.sluice.launch.Script;
 import io.sluice.launch.TestCluster;
 import java.io.IOException;
@@ -220,13 +221,25 @@ class MonitoringIT {
     }
 
     private static void checkPage(String via, String cutOff) throws Exception {
+        CLUSTER.callOn(via, "PUT", "/_snapshot/bucket/monday?wait_for_completion=true", "")
+                .ok();
+        // It passes over its first match, which writes nothing, and then waits.
+        String slowly = "/items/_update_by_query?wait_for_completion=false&scroll_size=1&requests_per_second=0.001";
+        String job = CLUSTER.callOn(via, "POST", slowly, "{\"script\": \"ctx.op = 'noop'\"}")
+                .ok()
+                .path("task")
+                .asText();
         ProcessBuilder node = new ProcessBuilder("node", "--test", "status.test.js")
                 .directory(Path.of("app/src/test/js").toFile())
                 .redirectErrorStream(true);
-        node.environment().putAll(Map.of("SLUICE_URL", CLUSTER.url(via), "SLUICE_CUT_OFF", cutOff));
+        node.environment()
+                .putAll(Map.of(
+                        "SLUICE_URL", CLUSTER.url(via), "SLUICE_CUT_OFF", cutOff, "SLUICE_RELEASE", Release.VERSION));
         Process process = node.start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         assertThat(process.waitFor()).as(output).isZero();
+        CLUSTER.callOn(via, "POST", "/_tasks/" + job + "/_cancel?wait_for_completion=true", "")
+                .ok();
     }
 
     private static int count(String node) {

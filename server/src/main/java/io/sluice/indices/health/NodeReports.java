@@ -3,6 +3,7 @@ package io.sluice.indices.health;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.cluster.ClusterView;
+import io.sluice.id.Release;
 import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
 import io.sluice.index.ShardView;
@@ -143,6 +144,7 @@ public final class NodeReports {
 
     private static ObjectNode localTraffic(TrafficTotals totals, SearchService searches, @Nullable String user) {
         ObjectNode json = totals.read()
+                .put("release", Release.VERSION)
                 .put("cpu_millis", ProcessStats.cpuMillis())
                 .put("processors", Runtime.getRuntime().availableProcessors());
         json.set("search_threads", searches.threadFigures());

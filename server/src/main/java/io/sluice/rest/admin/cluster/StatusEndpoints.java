@@ -43,6 +43,9 @@ public record StatusEndpoints(ClusterView cluster, HealthWatch watch, NodeReport
                                         (health, traffic) -> RestResponse.ok(describe(health, traffic)))),
                 file("/_status", "index.html", "text/html"),
                 file("/_status/status.css", "status.css", "text/css"),
+                file("/_status/elements.js", "elements.js", "text/javascript"),
+                file("/_status/graphs.js", "graphs.js", "text/javascript"),
+                file("/_status/work.js", "work.js", "text/javascript"),
                 file("/_status/traffic.js", "traffic.js", "text/javascript"),
                 file("/_status/status.js", "status.js", "text/javascript"));
     }
