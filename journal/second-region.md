@@ -24,6 +24,15 @@ The fence cannot reach the leader's witnesses, so it waits between its seals as 
 
 Nobody tells the old leader's nodes of the fence. The first version relied on their next read of the catalog, and until then they answered as if they were current. A longer run of the simulator and a test on real processes both found that. Now the end of a term, or a token that names the follower, makes a node read the catalog first. The simulator checks each copy's claimed age, and not only the limit.
 
+That rule applied only to an index that the node knew to be followed. But nobody tells it of the follower's pin either, and a pause or a cut link takes the pin away. So a prompt promotion left old copies that claimed an age of 0.1 s and lacked a write from 3.6 s before. A new primary whose read of the catalog failed also answered gets, and a token of the new leader was ignored.
+
+| Option | Verdict |
+|---|---|
+| Wait until the pin has stood for the 10 s between reads of the catalog | Wrong, since reads may fail. A node goes by a catalog for 30 s, and that wait would miss the switch's 10 s |
+| Read the catalog before the first proof of every term, in every cluster | Every node would read the whole catalog for each new index, where it is now sent the change |
+| Say "fenced" in heads and owner records | A head that was sealed before the fence says nothing, and it needs a new format |
+| **A lease: a catalog that is under 5 s old needs no second look, and the new leader waits 5.1 s after the fence** | Chosen. It needs no pin, so it covers a first start, a resume, a pattern and a forced promotion alike. The wait overlaps that between the seals. Other clusters pay at most one more read for a node in 5 s, while terms change |
+
 Two clusters that followed each other once undid a change of a script, by taking back the other's copy of its earlier text. Comparing texts cannot tell that echo from a rollback, so the catalog notes where each item's last change came from.
 
 **Eras.** The old leader may raise its terms while it is cut off. So terms come in eras of 2²⁰, and each change of role begins a later era than both sides knew. File names then never collide, and the old leader follows back with the segments that it has. Two promotions that cannot see each other still get different eras (`BREAK_ERAS_CAN_TIE`), and the later one fences the other.
@@ -36,16 +45,19 @@ Two clusters that followed each other once undid a change of a script, by taking
 | It keeps it until the pin expires | The export is exact only if the link returns in time |
 | **Export the difference between the old leader's last state and a snapshot of the new one's first** | Chosen. Documents with later sequence numbers were written, and ids that are gone were deleted. It gives each document's last write, and not every one |
 
+The export's `create` actions first had no condition but absence. So they brought back a document that the new leader had since been sent a delete for, and the judge's rule had been narrowed to allow that. Such a delete does leave a marker, but a create ignored it, and it expired in a minute. Now the promoted index holds its markers, as a rebuild's source does, and a create names the promotion's first term. Holding them for a fixed time was rejected: the shard's clock stops without a primary, so nobody could say exactly when a replay must be refused. The promotion's snapshot is in the catalog, whose changes every primary sees in one order, so that ends both the holding and the replays.
+
 ## How it is checked
 
 | Model | Bounds | States | Rules that each fail a check when removed |
 |---|---|---|---|
 | `region-follow.pml` | Three writes, a failover on each side, cleanup at any moment, one forced promotion | 547,000 | 9 |
 | `region-promote.pml` | Three writes, two promotions of either kind from either side, one failover | 697,000 | 7 |
+| `region-fence.pml` | One copy at the old leader, two failovers, reads of the catalog at any time or never | 20,000 | 4 |
 
 The first model once ran its three parts together, and was stopped at 33 million states. They share nothing but what they read, so each now runs beside the leader alone.
 
-The models have one shard, and no definitions or clocks. `RegionSimulationTest` covers those: it runs two clusters of real Lucene shards on two simulated stores, with faults on both sides and a cut link.
+The models have one shard and no definitions, and only the last has a clock. `RegionSimulationTest` covers those: it runs two clusters of real Lucene shards on two simulated stores, with faults on both sides and a cut link.
 
 With `LeaderProofs`, the replay of the tail or the wait for the leader's last write taken out, it fails within its six usual seeds.
 
@@ -78,5 +90,4 @@ With one shard of 200 MB, a pause during which it grew by 12 MB cost 13 MB, and 
 - A log crosses the link once for each of the follower's writers that has shards in it.
 - A promotion is of one index. What the old region creates or rebuilds while it is cut off is not fenced.
 - After two forced promotions that did not see each other, the export can list deletes of documents that only the new leader had.
-- The leader's nodes learn that an index is followed within 10 s. If it is promoted sooner, they can overstate their freshness until then.
 - Both regions must write the same formats, which the next feature level must take into account.

@@ -366,22 +366,7 @@ class Judge:
             rivals = [w for w in new_writes if w["id"] == replay["id"]]
             if "seq_no" in replay:
                 earlier = [w for w in rivals if w["seq_no"] < replay["seq_no"]]
-                last = max(earlier, key=lambda write: write["seq_no"], default=None)
-                # The manual's exception: a delete leaves nothing that could refuse a create.
-                spared = last is None or (
-                    replay["verb"] == "create"
-                    and (
-                        last["verb"] == "delete"
-                        or self.may_be_deleted(
-                            self.lines[reign["line"]],
-                            replay["id"],
-                            last["seq_no"],
-                            replay["seq_no"],
-                            replay["end"],
-                        )
-                    )
-                )
-                self.rule("replay_spares_newer_writes", spared, replay, last)
+                self.rule("replay_spares_newer_writes", not earlier, replay, earlier)
             elif was_refused(replay):
                 unsure = self.unsure[replay["id"]]
                 raced = rivals or any(w["end"] > reign["asked"] for w in unsure)

@@ -77,6 +77,7 @@ final class RegionsIT {
         EAST.call("PUT", "/items-1", "{\"settings\": {\"number_of_shards\": 2, \"number_of_replicas\": 0}}")
                 .ok();
         for (String id : List.of("kept", "repriced", "deleted", "contested")) put(EAST, id, 1);
+        EAST.call("DELETE", "/items-1/_doc/reborn", "");
         WEST.call("PUT", BASE + "items-1/_start", FOLLOW).ok();
         eventually(() -> assertThat(prices(WEST)).hasSize(4));
         assertThat(WEST.call("PUT", "/items-1/_doc/x", "{}").status()).isEqualTo(403);
@@ -95,7 +96,7 @@ final class RegionsIT {
         WEST.call("POST", BASE + "items-1/_pause", "{}").ok();
         EAST.call("POST", "/items-1/_update/repriced", "{\"doc\": {\"price\": 2}}")
                 .ok();
-        put(EAST, "new", 2);
+        for (String id : List.of("new", "withdrawn", "reborn")) put(EAST, id, 2);
         for (String id : List.of("deleted", "contested"))
             EAST.call("DELETE", "/items-1/_doc/" + id + "?refresh=true", "").ok();
         assertThat(WEST.call("POST", BASE + "items-1/_promote", "").status()).isEqualTo(409);
@@ -104,6 +105,8 @@ final class RegionsIT {
                         .path("shards"))
                 .hasSize(2);
         put(WEST, "contested", 3);
+        WEST.call("PUT", "/items-1/_settings", "{\"gc_deletes\": \"0s\"}").ok();
+        assertThat(WEST.call("DELETE", "/items-1/_doc/withdrawn", "").status()).isEqualTo(404);
         eventually(() -> assertThat(WEST.get(BASE + "items-1/_status")
                         .ok()
                         .at("/promotion/old_leader_fenced")
@@ -124,13 +127,20 @@ final class RegionsIT {
                                 WEST.url())
                         .succeeded()
                         .output())
-                .contains("2 written and 2 deleted");
+                .contains("4 written and 2 deleted");
         EAST.call("PUT", BASE + "items-1/_start?force=true", FOLLOW).ok();
         eventually(() ->
                 assertThat(prices(EAST)).isEqualTo(Map.of("kept", 1, "repriced", 1, "deleted", 1, "contested", 3)));
         WEST.call("POST", "/_bulk", Files.readString(file)).ok();
+        assertThat(WEST.get("/items-1/_doc/withdrawn").status()).isEqualTo(404);
+        String snapshot = WEST.get(BASE + "items-1/_status")
+                .ok()
+                .at("/promotion/snapshot")
+                .asText();
+        WEST.call("DELETE", "/_snapshot/bucket/" + snapshot, "").ok();
+        assertThat(WEST.call("POST", "/_bulk", Files.readString(file)).body()).contains("no longer knows");
         EAST.call("POST", BASE + "items-1/_promote", "").ok();
-        assertThat(prices(EAST)).isEqualTo(Map.of("kept", 1, "repriced", 2, "new", 2, "contested", 3));
+        assertThat(prices(EAST)).isEqualTo(Map.of("kept", 1, "repriced", 2, "new", 2, "reborn", 2, "contested", 3));
         put(EAST, "kept", 4);
     }
 

@@ -97,8 +97,9 @@ public final class RecentCatalog {
 
     /** Completes once no name can lead to an older place than it did for the token's maker, or with a 503. */
     public CompletableFuture<Catalog> covering(Token token) {
+        boolean mayLackFence = Region.mayLackFence(catalogs);
         Catalog known = cached();
-        return Region.namesFollower(token, known)
+        return Region.namesFollower(token, known, mayLackFence)
                 ? latest().thenCompose(read -> covering(token, read))
                 : covering(token, known);
     }

@@ -3,8 +3,10 @@ package io.sluice.catalog;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Pin;
+import io.sluice.id.Eras;
 import io.sluice.id.ShardId;
 import io.sluice.id.Token;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.schema.PlusOne;
 import io.sluice.schema.Tag;
 import java.util.ArrayList;
@@ -115,8 +117,16 @@ public record Region(
                                 index.region() != null && index.region().follows());
     }
 
-    /** Whether the token names an index that followed one of this catalog, and so may have fenced it since. */
-    static boolean namesFollower(Token token, Catalog catalog) {
+    /**
+     * Whether a region that this node has never heard of may have taken the lead since its last read of the catalog. Nobody tells it of a pin
+     * or a fence. Call it before using that catalog.
+     */
+    public static boolean mayLackFence(CatalogService catalogs) {
+        return catalogs.freshness().ageMillis() > SafetyTimes.UNFENCED_LEASE;
+    }
+
+    /** Whether the token may name an index that followed one of this catalog, and so may have fenced it since. */
+    static boolean namesFollower(Token token, Catalog catalog, boolean mayLackFence) {
         return token.seqNos().keySet().stream()
                 .map(ShardId::indexUuid)
                 .distinct()
@@ -125,8 +135,9 @@ public record Region(
                     IndexMetadata paired = pairedWith(uuid, catalog);
                     return paired != null
                             ? paired.requireRegion().leads()
-                            : catalog.extensions().pins().stream()
-                                    .anyMatch(pin -> pin.holder().contains("/" + uuid + "/"));
+                            : mayLackFence
+                                    || catalog.extensions().pins().stream()
+                                            .anyMatch(pin -> pin.holder().contains("/" + uuid + "/"));
                 });
     }
 
@@ -140,6 +151,20 @@ public record Region(
             else if (own.region() != null) covered.add(own.region().peer().uuid());
         }
         return !covered.containsAll(unknown) && followsAnything(catalog);
+    }
+
+    /**
+     * The first term after the index's forced promotion, for as long as what that left behind may be sent to it, and otherwise 0. Its primaries
+     * forget no delete meanwhile. That ends for good with the promotion's snapshot, or with its lead.
+     */
+    public static long remembersDeletesFrom(IndexMetadata index, Catalog catalog) {
+        Region region = index.region();
+        Promotion promotion = region != null && region.leads() ? region.promotion : null;
+        if (region == null || promotion == null || !promotion.forced) return 0;
+        return promotion.snapshot.isEmpty()
+                        || catalog.holds().snapshot(promotion.snapshot).isPresent()
+                ? Eras.firstTerm(region.era)
+                : 0;
     }
 
     public static Region following(Peer leader) {

@@ -35,9 +35,12 @@ final class Fence {
     private final NodeContext node;
     private final Requests requests;
     private final Takeover takeover;
+    private final long standsAt;
 
+    /** The catalog there has the fence already. */
     Fence(NodeContext node, Bucket bucket, BooleanSupplier wanted) {
         this.node = node;
+        this.standsAt = node.now() + SafetyTimes.FENCE_STANDS;
         this.requests = bucket.requests(Priority.URGENT, wanted);
         this.takeover = new Takeover(node.fibers(), bucket, node.logBytes() / 2, Passes.USUAL, this::withoutWitnesses);
     }
@@ -70,6 +73,11 @@ final class Fence {
                     ? -1
                     : lastSeqNo(takeover.depose(shard, owner, new Watch(shard)));
         });
+    }
+
+    /** Afterwards no node there counts a new proof without having read of the fence, even one that never knew of a follower. */
+    void awaitReaders() {
+        if (node.now() < standsAt) node.fibers().sleep(standsAt - node.now());
     }
 
     private long lastSeqNo(Takeover.Remains remains) {

@@ -76,13 +76,15 @@ record Promotions(
             change(index, now -> now.with(now.requireRegion().as(Region.Role.FOLLOWING, refusal.reason())));
             return;
         }
-        List<Long> last = new Fence(node, leader.bucket(), wanted).endWrites(peerShards(index));
+        Fence fence = new Fence(node, leader.bucket(), wanted);
+        List<Long> last = fence.endWrites(peerShards(index));
         long fencedAt = Math.max(0, node.fibers().wallMillis());
         // Its definition and aliases are final there.
         mirror.apply(fenced, UnaryOperator.identity(), ChangeTerms.NONE);
         Predicate<Position> hasAll = shard -> shard.hasOriginIn(region.era())
                 && shard.lastSeqNo() >= last.get(shard.shard().number());
         if (positions.awaitAll(index, hasAll, wanted) == null) return;
+        fence.awaitReaders();
         change(index, now -> now.with(now.requireRegion().opening(Region.Promotion.begun(false, fencedAt))));
     }
 
@@ -152,8 +154,11 @@ record Promotions(
         // A leader of a later era will fence this one. A follower of an earlier era could still come to lead in one.
         if (there != null && (there.leads() || (there.imports() && there.era() < region.era()))) return;
 
-        if (there != null && there.role() == Region.Role.FENCED)
-            new Fence(node, leader.bucket(), wanted).endWrites(peerShards(index));
+        if (there != null && there.role() == Region.Role.FENCED) {
+            Fence fence = new Fence(node, leader.bucket(), wanted);
+            fence.endWrites(peerShards(index));
+            fence.awaitReaders();
+        }
         change(
                 index,
                 now -> now.with(now.requireRegion()

@@ -79,6 +79,14 @@ public final class SafetyTimes {
     /** A witness that is silent or refuses calls for so long counts as gone, or one cut link would hold up a failover for good. */
     public static final long WITNESS_AWAITED = 8_000;
 
+    // Another region (P6)
+
+    /** A node takes it that no other region writes in the place of its indices for so long after a read of the catalog. */
+    public static final long UNFENCED_LEASE = 5_000;
+
+    /** A region that has fenced another's index waits so long before it takes writes, or says that the other has stopped. */
+    public static final long FENCE_STANDS = 5_100;
+
     // Jobs
 
     /** A job's runner goes on for so long after it last saw its name in the job's record. */
@@ -96,6 +104,7 @@ public final class SafetyTimes {
         requireOutlasts(SENDER_KEPT, CALL_MOST_BEHIND + CALL_MOST_AHEAD, "a delayed retry could be applied twice");
         requireOutlasts(WRITE_TIMES_KEPT, REQUEST_DEADLINE + CALL_MOST_AHEAD, "a deletion could take newer documents");
         requireOutlasts(BETWEEN_SEALS, UNSEALED_LEASE, "a deposed writer could acknowledge past a lost seal");
+        requireOutlasts(FENCE_STANDS, UNFENCED_LEASE, "an old leader's copy could claim to be current");
         requireOutlasts(
                 WITNESS_AWAITED, UNSEALED_LEASE, "a takeover could give up on witnesses while their receipts count");
         requireOutlasts(

@@ -49,7 +49,7 @@ public interface ShardHost extends HistoryContext {
         return false;
     }
 
-    /** Completes once this node knows of any fence so far. Null if no other region is known that could have made one. It does not block. */
+    /** Completes once this node knows of any fence so far. Null if no other region can have taken a write behind one yet. It does not block. */
     default @Nullable CompletableFuture<?> lookForFence(ShardId shard) {
         return null;
     }

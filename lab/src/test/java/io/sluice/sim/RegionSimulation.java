@@ -18,6 +18,7 @@ import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Moment;
 import io.sluice.shard.Freshness;
 import io.sluice.write.Operation;
+import io.sluice.write.Outcome;
 import io.sluice.write.WriteCondition;
 import io.sluice.write.route.WriteRouter;
 import java.io.IOException;
@@ -131,6 +132,20 @@ final class RegionSimulation implements AutoCloseable {
                 .execute(List.of(item), WriteRouter.Refresh.NO, WriteRouter.MAX_WAIT)
                 .thenAccept(
                         results -> history.onAnswer(write, results.outcomes().getFirst()));
+    }
+
+    Outcome get(SimRegion region) {
+        Operation get = new Operation("id-0", null, WriteCondition.NONE, new Operation.Get(true));
+        return ask(
+                        region,
+                        run -> run.writes.execute(
+                                List.of(WriteRouter.Item.of(
+                                        run.catalog.current().indices().get(INDEX), get)),
+                                WriteRouter.Refresh.NO,
+                                WriteRouter.MAX_WAIT))
+                .join()
+                .outcomes()
+                .getFirst();
     }
 
     /** Returns whether the copy answers, and has every write. */

@@ -7,7 +7,9 @@ import io.sluice.catalog.Attachment;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Region;
+import io.sluice.format.Keys;
 import io.sluice.json.Json;
+import io.sluice.write.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,17 +54,23 @@ final class RegionSimulationTest {
     }
 
     private void underFaults(Consumer<RegionSimulation> story) {
+        forEachSeed(sim -> {
+            sim.runFor(3_000);
+            sim.follow(sim.west, false);
+            sim.await("the first load", () -> sim.anyAnswers(sim.west));
+            sim.beginFaults();
+            sim.runFor(20_000);
+            story.accept(sim);
+            sim.settle();
+            assertThat(sim.history.answersChecked).isGreaterThan(10);
+        });
+    }
+
+    private void forEachSeed(Consumer<RegionSimulation> story) {
         Seeds.of(COUNT).forEach(seed -> {
             try (RegionSimulation sim =
                     new RegionSimulation(seed, directory.resolve("" + seed), seed % 3 == 0 ? 4_000 : 1_000)) {
-                sim.runFor(3_000);
-                sim.follow(sim.west, false);
-                sim.await("the first load", () -> sim.anyAnswers(sim.west));
-                sim.beginFaults();
-                sim.runFor(20_000);
                 story.accept(sim);
-                sim.settle();
-                assertThat(sim.history.answersChecked).isGreaterThan(10);
             } catch (AssertionError | RuntimeException | IOException e) {
                 throw new AssertionError("replay with -Dsim.count=1 -Dsim.first=" + seed + ": " + e, e);
             }
@@ -79,6 +87,42 @@ final class RegionSimulationTest {
             sim.follow(sim.east, false);
             sim.settle();
         }
+    }
+
+    @Test
+    void aFollowerThatIsPromotedAtOnceLeavesNoOldCopyThatClaimsToBeCurrent() {
+        forEachSeed(sim -> {
+            promoteBeforeThePinIsRead(sim, false);
+            sim.setLoad(0.5);
+            sim.runFor(12_000);
+            assertThat(sim.anyAnswers(sim.east)).isFalse();
+        });
+    }
+
+    @Test
+    void anOldLeaderThatNeverHeardOfItsFollowerAnswersNoGet() {
+        forEachSeed(sim -> {
+            promoteBeforeThePinIsRead(sim, true);
+            assertThat(sim.get(sim.east)).isInstanceOf(Outcome.Failed.class);
+        });
+    }
+
+    /** The pin is new, or was withdrawn during a pause. Writes would make the leader's nodes read their catalog. */
+    private static void promoteBeforeThePinIsRead(RegionSimulation sim, boolean readsFail) {
+        sim.runFor(5_000);
+        sim.setLoad(0);
+        boolean resumes = sim.world.chance(0.5);
+        if (resumes) {
+            sim.follow(sim.west, false);
+            sim.ask(sim.west, run -> run.regions.pause(SimRegion.INDEX, RegionSimulation.terms(run)));
+        }
+        sim.runFor(5_000);
+        sim.east.running().forEach(run -> run.catalog.refresh());
+        sim.runFor(200);
+        if (readsFail) sim.east.nodes.forEach(node -> node.storeFaults().refused = Keys.CATALOG::equals);
+        if (resumes) sim.ask(sim.west, run -> run.regions.resume(SimRegion.INDEX, RegionSimulation.terms(run)));
+        else sim.follow(sim.west, false);
+        assertThat(sim.promote(sim.west, false)).isLessThan(10_000);
     }
 
     @Test

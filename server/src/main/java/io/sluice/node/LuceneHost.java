@@ -177,8 +177,10 @@ final class LuceneHost implements ShardHost, RegionHost {
 
     @Override
     public @Nullable CompletableFuture<?> lookForFence(ShardId shard) {
+        boolean mayLackFence = Region.mayLackFence(catalog);
         Region.Role role = roleOf(shard);
-        return role == Region.Role.LEADING || (role == null && isFollowed(shard)) ? catalog.refresh() : null;
+        if (role == Region.Role.FENCED) return null;
+        return mayLackFence || role == Region.Role.LEADING || isFollowed(shard) ? catalog.refresh() : null;
     }
 
     private Region.@Nullable Role roleOf(ShardId shard) {

@@ -41,6 +41,15 @@ public record WriteCondition(Kind kind, long value, long term) {
         return new WriteCondition(Kind.COPIED, version, 0);
     }
 
+    /** For a create of an id that has not been deleted in that term or a later one either. Only version 6 has it. */
+    public static WriteCondition untouchedSince(long term) {
+        return new WriteCondition(Kind.ABSENT, 0, term);
+    }
+
+    public boolean isUntouchedSince() {
+        return kind == Kind.ABSENT && term > 0;
+    }
+
     /** It holds of any other state than that one. */
     public static WriteCondition outdatedBy(@Nullable Document latest) {
         return latest == null
@@ -88,14 +97,14 @@ public record WriteCondition(Kind kind, long value, long term) {
         return kind == Kind.EXTERNAL || kind == Kind.EXTERNAL_GTE || kind == Kind.EXTERNAL_INITIAL;
     }
 
-    /** Only an external version is compared with a delete marker; for the rest a deleted document is absent. */
+    /** Only an external version or a term is compared with a delete marker; for the rest a deleted document is absent. */
     public boolean allows(@Nullable Document current) {
         if (current == null) return kind != Kind.SEQ_NO;
         Revision revision = current.revision();
         return switch (kind) {
             case NONE, COPIED, OWN_SHARD -> true;
             case OUTDATED -> fingerprint(current) != value;
-            case ABSENT -> current.deleted();
+            case ABSENT -> current.deleted() && (term == 0 || revision.term() < term);
             case EXTERNAL -> value > revision.version();
             case EXTERNAL_INITIAL -> current.deleted() && revision.version() == 0;
             case EXTERNAL_GTE -> value >= revision.version();
@@ -130,6 +139,7 @@ public record WriteCondition(Kind kind, long value, long term) {
         String required = "required seqNo [" + value + "], primary term [" + term + "]. ";
         if (found == null) return required + "but no document was found";
         String current = "current version [" + found.version() + "]";
+        if (isUntouchedSince()) return "the document exists, or has been deleted since term [" + term + "]";
         return switch (kind) {
             case NONE, ABSENT, COPIED, OUTDATED, OWN_SHARD, EXTERNAL_INITIAL ->
                 "document already exists (" + current + ")";

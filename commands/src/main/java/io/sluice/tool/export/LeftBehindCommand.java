@@ -77,7 +77,10 @@ public final class LeftBehindCommand implements Callable<Integer> {
                 && leader.client().callPatiently(Request.get(pathOf(snapshot))).status() != 404;
         if (!restores && promotion.path("forced").asBoolean())
             System.err.println(
-                    "The promotion's snapshot is missing. So a delete is left out if the new leader has written that id since.");
+                    "The promotion's snapshot is missing. So a delete is left out if the new leader has written that id since."
+                            + (snapshot.isEmpty()
+                                    ? ""
+                                    : " It has forgotten its deletes too, and will refuse each create."));
         String base = restores ? "left-behind-" + Long.toHexString(System.nanoTime()) : name;
         try (OutputStream out = exportFile.open()) {
             if (restores) restore(leader, snapshot, base);
@@ -85,6 +88,7 @@ public final class LeftBehindCommand implements Callable<Integer> {
                     new ShardDifference.Side(old, index, SourceIndices.read(old, index, true)),
                     new ShardDifference.Side(leader, base, SourceIndices.read(leader, base, true)),
                     name,
+                    promotion.path("first_term").asLong(),
                     out);
             for (JsonNode shard : promotion.path("shards"))
                 difference.write(

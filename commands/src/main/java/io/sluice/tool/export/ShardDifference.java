@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the bulk actions that take the state from which a new leader began, its <i>base</i>, to an old leader's last. Each is conditional on
- * the base's version of its document, so sending them undoes nothing that the new leader has written since. It compares one shard at a time,
+ * the base's version of its document, or on the id being untouched since, so sending them undoes nothing that the new leader has written since. It compares one shard at a time,
  * in 16 bytes of heap for each of its documents.
  */
 final class ShardDifference {
@@ -51,11 +51,14 @@ final class ShardDifference {
     private final Side old;
     private final Side base;
     private final String target;
+    private final long firstTerm;
     private final OutputStream out;
     private long written;
     private long deleted;
 
-    ShardDifference(Side old, Side base, String target, OutputStream out) {
+    /** @param firstTerm of the new leader */
+    ShardDifference(Side old, Side base, String target, long firstTerm, OutputStream out) {
+        this.firstTerm = firstTerm;
         this.old = old;
         this.base = base;
         this.target = target;
@@ -104,6 +107,7 @@ final class ShardDifference {
         ObjectNode action = line.putObject(verb).put("_index", target).put("_id", document.id());
         if (document.routing() != null) action.put("routing", document.routing());
         if (before != null) action.put("if_seq_no", before.seqNo()).put("if_primary_term", before.term());
+        else action.put("if_untouched_since_term", firstTerm);
         out.write(ExportFile.line(line.toString()));
     }
 

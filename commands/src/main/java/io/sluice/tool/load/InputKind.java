@@ -17,6 +17,7 @@ final class InputKind {
             "version_type",
             "if_seq_no",
             "if_primary_term",
+            "if_untouched_since_term",
             "retry_on_conflict",
             "pipeline",
             "require_alias",

@@ -2,6 +2,7 @@ package io.sluice.rest.document;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.StoredScripts;
 import io.sluice.error.SluiceException;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** One write, from a URL or from a bulk's lines. A wrong value fails it alone. */
 final class WriteRequest extends DocumentRequest {
     private static final String INITIAL = "external_initial";
+    private static final String UNTOUCHED = "if_untouched_since_term";
 
     enum Verb {
         INDEX,
@@ -65,6 +67,7 @@ final class WriteRequest extends DocumentRequest {
     private String versionType = "internal";
     private @Nullable Long ifSeqNo;
     private @Nullable Long ifPrimaryTerm;
+    private @Nullable Long untouchedSince;
     private boolean requireAlias;
     private boolean hasGeneratedId;
 
@@ -94,6 +97,7 @@ final class WriteRequest extends DocumentRequest {
                 case "version_type" -> versionType = value.equals(INITIAL) ? value : Checks.versionType(value);
                 case "if_seq_no" -> ifSeqNo = Checks.unless(NO_SEQ_NO, RestRequest.parseNumber(name, value));
                 case "if_primary_term" -> ifPrimaryTerm = Checks.unless(NO_TERM, RestRequest.parseNumber(name, value));
+                case UNTOUCHED -> untouchedSince = RestRequest.parseNumber(name, value);
                 case "require_alias" -> requireAlias = value.isEmpty() || Bodies.parseFlag(name, value);
                 case "op_type" -> setOpType(value);
                 // An update reads and writes in one step, so it never has a conflict to retry.
@@ -179,8 +183,9 @@ final class WriteRequest extends DocumentRequest {
                 throw SluiceException.invalid("create operations do not support explicit versions. use index instead");
             if (compare)
                 throw SluiceException.invalid("create operations do not support compare and set. use index instead");
-            return WriteCondition.ABSENT;
+            return untouchedSince == null ? WriteCondition.ABSENT : untouchedSince(untouchedSince);
         }
+        if (untouchedSince != null) throw SluiceException.invalid("only create operations support " + UNTOUCHED);
         if (external ? verb == Verb.UPDATE : version != null) {
             throw SluiceException.invalid(
                     "internal versioning can not be used for optimistic concurrency control. Please use `if_seq_no` and `if_primary_term` instead");
@@ -200,6 +205,12 @@ final class WriteRequest extends DocumentRequest {
                 },
                 version,
                 0);
+    }
+
+    private WriteCondition untouchedSince(long term) {
+        Formats.requireLevel(Formats.TAGGED_LEVEL, UNTOUCHED);
+        if (id == null || term <= 0) throw SluiceException.invalid(UNTOUCHED + " needs an id, and a term above 0");
+        return WriteCondition.untouchedSince(term);
     }
 
     private WriteCondition compareAndSet() {

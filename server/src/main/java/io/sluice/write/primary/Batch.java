@@ -462,10 +462,16 @@ final class Batch {
                     : memory.decide(operation, null, _ -> decider.amend(operation, changed, edits));
         LatestDocument current = documents.findHeld(operation.id(), decider.wantsSource(operation));
         originals.onMet(operation, current);
-        if (current == null) current = LatestDocument.unindexed(ledger.markers().find(key));
+        if (current == null) current = LatestDocument.unindexed(markerFor(operation));
         if (isUpdate && current != null)
             loadedBytes.addAndGet(current.document().sourceBytes());
         return decide(operation, orCarriedMarker(operation, current));
+    }
+
+    private @Nullable Document markerFor(Operation operation) throws IOException {
+        if (!operation.condition().isUntouchedSince()) return ledger.markers().find(operation.key());
+        Revision held = ledger.markers().findHeld(operation.key());
+        return held == null ? null : new Document(operation.id(), held, null, null);
     }
 
     private @Nullable LatestDocument orCarriedMarker(Operation operation, @Nullable LatestDocument current)

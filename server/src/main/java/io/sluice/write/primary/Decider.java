@@ -32,13 +32,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mayAmend if not, every write is indexed whole
  * @param copies if the writes are a rebuild's
+ * @param remembersDeletesFrom the term from which every delete still has its marker, or 0 if there is none
  */
 record Decider(
         Schema schema,
         long mappingVersion,
         boolean mayAmend,
         Lineage lineage,
-        @Nullable CopyRules copies) {
+        @Nullable CopyRules copies,
+        long remembersDeletesFrom) {
     /** A whole document whose length has changed by more is not worth comparing with the one that it replaces. */
     private static final int MAX_GROWTH_BYTES = 64;
 
@@ -106,8 +108,13 @@ record Decider(
 
     private Decision index(Operation operation, byte[] source, @Nullable LatestDocument held) {
         Document current = documentOf(held);
-        if (!operation.condition().allows(current))
-            return new Decision.Answer(operation.condition().conflictWith(current));
+        WriteCondition condition = operation.condition();
+        if (condition.isUntouchedSince() && condition.term() != remembersDeletesFrom)
+            throw WriteCondition.conflict(
+                    operation.id(),
+                    "the index no longer knows what was deleted since term [" + condition.term()
+                            + "]. It does from a forced promotion until that one's snapshot is deleted");
+        if (!condition.allows(current)) return new Decision.Answer(condition.conflictWith(current));
         byte[] old =
                 current == null || !Objects.equals(current.routing(), operation.routing()) ? null : current.source();
         return put(operation, operation.routing(), source, held, old == null ? null : editsOfResent(old, source));

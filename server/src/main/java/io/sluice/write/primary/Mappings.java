@@ -112,6 +112,7 @@ final class Mappings {
 
     /** Whether another region may have taken the lead, as far as this node knows. */
     boolean mayBeFenced() {
+        if (!readSinceTakeover && Region.mayLackFence(catalog)) return true;
         Catalog known = catalog.current();
         IndexMetadata index = known.byUuid(indexUuid);
         return (index != null && index.region() != null) || Region.isFollowed(known, indexUuid);

@@ -4,6 +4,7 @@ import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Region;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.index.LuceneStorage;
@@ -286,7 +287,8 @@ final class PrimaryShard implements Primary {
                 mapping.version(),
                 host.memory().hasRoomToAmend(),
                 lineage,
-                CopyRules.of(request.addressing().copy(), catalog, lineage));
+                CopyRules.of(request.addressing().copy(), catalog, lineage),
+                Region.remembersDeletesFrom(index, catalog));
         try {
             return writeWhatFits(
                     request,
@@ -466,7 +468,7 @@ final class PrimaryShard implements Primary {
             if (changed()) space.publishIfFull(link, maxSeqNo);
             writeLoad.tick();
             Catalog catalog = host.mappings().forWrites();
-            ledger.markers().hold(catalog == null || catalog.rebuildFrom(index.uuid()) != null);
+            ledger.markers().hold(catalog == null || needsEveryMarker(catalog, index.uuid()));
             boolean isReplaced =
                     catalog != null && host.lastSwitch().apply(catalog).inSourceShard(host.shard()) >= 0;
             ledger.markers().holdFor(isReplaced ? OriginalsMet.KEEP_MILLIS : 0);
@@ -480,6 +482,11 @@ final class PrimaryShard implements Primary {
         } finally {
             lock.unlock();
         }
+    }
+
+    private static boolean needsEveryMarker(Catalog catalog, String uuid) {
+        IndexMetadata index = catalog.byUuid(uuid);
+        return catalog.rebuildFrom(uuid) != null || (index != null && Region.remembersDeletesFrom(index, catalog) > 0);
     }
 
     /** The reply, once the proof is there. */

@@ -7,6 +7,7 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Region;
 import io.sluice.error.SluiceException;
+import io.sluice.id.Eras;
 import io.sluice.indices.IndexResolver;
 import io.sluice.indices.metadata.AliasChanges;
 import io.sluice.indices.metadata.Bodies;
@@ -149,7 +150,8 @@ public record ReplicationEndpoints(
                 .put(
                         "complete_until",
                         millis == 0 ? null : Instant.ofEpochMilli(millis).toString())
-                .put("complete_until_millis", millis == 0 ? null : millis);
+                .put("complete_until_millis", millis == 0 ? null : millis)
+                .put("first_term", Eras.firstTerm(index.requireRegion().era()));
         if (!promotion.snapshot().isEmpty()) answer.put("snapshot", promotion.snapshot());
         ArrayNode shards = answer.putArray("shards");
         for (int shard = 0; shard < promotion.lastSeqNos().size(); shard++)
