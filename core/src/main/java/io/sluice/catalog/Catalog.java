@@ -3,17 +3,15 @@ package io.sluice.catalog;
 import io.sluice.catalog.legacy.JobNotes;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -24,15 +22,12 @@ import org.jspecify.annotations.Nullable;
 /** Every index of the cluster. Immutable. */
 public final class Catalog {
     private final State state;
-    private final Map<String, IndexMetadata> byUuid;
-    private final Map<String, List<IndexMetadata>> byAlias;
-    private final List<String> damage;
 
     private record State(
             String clusterUuid,
             long version,
             long fence,
-            SortedMap<String, IndexMetadata> indices,
+            IndexTable indices,
             List<ShardId> deleted,
             RetentionHolds holds,
             StoredScripts scripts,
@@ -41,18 +36,31 @@ public final class Catalog {
             SortedMap<Long, JobEntry> jobs,
             CatalogExtensions extensions) {}
 
+    /** A state while it is changed. */
+    private final class Draft {
+        long version = state.version;
+        long fence = state.fence;
+        IndexTable indices = state.indices;
+        List<ShardId> deleted = state.deleted;
+        RetentionHolds holds = state.holds;
+        StoredScripts scripts = state.scripts;
+        StoredTemplates templates = state.templates;
+        List<Rebuild> rebuilds = state.rebuilds;
+        SortedMap<Long, JobEntry> jobs = state.jobs;
+        CatalogExtensions extensions = state.extensions;
+    }
+
     public Catalog(String clusterUuid, long version, SortedMap<String, IndexMetadata> indices, List<ShardId> deleted) {
-        this(of(clusterUuid, version, 0, List.copyOf(indices.values()), deleted).state);
+        this(of(clusterUuid, version, 0, IndexTable.of(indices.values()), deleted).state);
     }
 
     /** One with no holds, scripts, templates, rebuilds or extensions yet. */
-    static Catalog of(
-            String clusterUuid, long version, long fence, List<IndexMetadata> indices, List<ShardId> deleted) {
+    static Catalog of(String clusterUuid, long version, long fence, IndexTable indices, List<ShardId> deleted) {
         return new Catalog(new State(
                 clusterUuid,
                 version,
                 fence,
-                byName(Collections.emptySortedMap(), indices),
+                indices,
                 List.copyOf(deleted),
                 RetentionHolds.NONE,
                 StoredScripts.NONE,
@@ -62,28 +70,8 @@ public final class Catalog {
                 CatalogExtensions.NONE));
     }
 
-    /** With the indices of the other, which may be thousands. */
-    private Catalog(Catalog sameIndices, State state) {
-        this.state = state;
-        this.byUuid = sameIndices.byUuid;
-        this.byAlias = sameIndices.byAlias;
-        this.damage = sameIndices.damage;
-    }
-
     private Catalog(State state) {
         this.state = state;
-        this.byUuid = HashMap.newHashMap(state.indices.size());
-        this.byAlias = new HashMap<>();
-        this.damage = state.indices.values().stream()
-                .map(index -> index.definition().damage())
-                .filter(Objects::nonNull)
-                .toList();
-        for (IndexMetadata index : state.indices.values()) {
-            byUuid.put(index.uuid(), index);
-            index.aliases()
-                    .forEachEntry((alias, _) -> byAlias.computeIfAbsent(alias, _ -> new ArrayList<>(1))
-                            .add(index));
-        }
     }
 
     /** That of a new cluster. */
@@ -103,6 +91,25 @@ public final class Catalog {
     /** By name. */
     public SortedMap<String, IndexMetadata> indices() {
         return state.indices;
+    }
+
+    IndexTable table() {
+        return state.indices;
+    }
+
+    /** The indices that the other lacks, or has in another form, by name. It is quick between two versions, however many they have. */
+    public List<IndexMetadata> indicesNotIn(Catalog other) {
+        return table().notIn(other.table());
+    }
+
+    /** Of all indices together. */
+    public long shardCount() {
+        return table().totals().shards();
+    }
+
+    /** One that several indices have counts for each. */
+    public int aliasCount() {
+        return table().totals().aliases();
     }
 
     /** The shards of deleted indices whose owner records are not yet tombstones. */
@@ -183,17 +190,17 @@ public final class Catalog {
     }
 
     public @Nullable IndexMetadata byUuid(String uuid) {
-        return byUuid.get(uuid);
+        return table().byUuid(uuid);
     }
 
     /** Of indices and aliases. */
     public int nameCount() {
-        return byUuid.size() + byAlias.size();
+        return table().size() + table().aliasNames();
     }
 
     /** The indices that have that alias, by name. */
     public List<IndexMetadata> byAlias(String alias) {
-        return Collections.unmodifiableList(byAlias.getOrDefault(alias, List.of()));
+        return table().byAlias(alias);
     }
 
     /** The index that takes the writes sent to an alias, if there is one. */
@@ -207,7 +214,7 @@ public final class Catalog {
 
     /** Why some indices' definitions could not be read. */
     public List<String> damage() {
-        return damage;
+        return table().damage();
     }
 
     public Catalog with(IndexMetadata index) {
@@ -219,7 +226,7 @@ public final class Catalog {
         if (changed.isEmpty()) return this;
         // Snapshots keep the last retention that their index named, even if that was set a moment ago.
         return (changed.stream().anyMatch(this::changesSchedule) ? ScheduledSnapshot.withPresentRetentions(this) : this)
-                .withIndices(byName(indices(), changed));
+                .with(table().with(changed, List.of()));
     }
 
     private boolean changesSchedule(IndexMetadata next) {
@@ -232,74 +239,22 @@ public final class Catalog {
     }
 
     public Catalog with(RetentionHolds next) {
-        return new Catalog(
-                this,
-                new State(
-                        clusterUuid(),
-                        version(),
-                        fence(),
-                        indices(),
-                        deleted(),
-                        next,
-                        scripts(),
-                        templates(),
-                        rebuilds(),
-                        state.jobs,
-                        extensions()));
+        return changed(draft -> draft.holds = next);
     }
 
     public Catalog with(StoredScripts next) {
         if (next.equals(scripts())) return this;
-        return new Catalog(
-                this,
-                new State(
-                        clusterUuid(),
-                        version(),
-                        fence(),
-                        indices(),
-                        deleted(),
-                        holds(),
-                        next,
-                        templates(),
-                        rebuilds(),
-                        state.jobs,
-                        extensions()));
+        return changed(draft -> draft.scripts = next);
     }
 
     public Catalog with(StoredTemplates next) {
         if (next.equals(templates())) return this;
-        return new Catalog(
-                this,
-                new State(
-                        clusterUuid(),
-                        version(),
-                        fence(),
-                        indices(),
-                        deleted(),
-                        holds(),
-                        scripts(),
-                        next,
-                        rebuilds(),
-                        state.jobs,
-                        extensions()));
+        return changed(draft -> draft.templates = next);
     }
 
     public Catalog with(CatalogExtensions next) {
         if (next.equals(extensions())) return this;
-        return new Catalog(
-                this,
-                new State(
-                        clusterUuid(),
-                        version(),
-                        fence(),
-                        indices(),
-                        deleted(),
-                        holds(),
-                        scripts(),
-                        templates(),
-                        rebuilds(),
-                        state.jobs,
-                        next));
+        return changed(draft -> draft.extensions = next);
     }
 
     /** It takes the place of any entry of its job. */
@@ -334,37 +289,11 @@ public final class Catalog {
     private Catalog withJobs(Stream<JobEntry> next) {
         SortedMap<Long, JobEntry> byId = new TreeMap<>();
         next.forEach(job -> byId.put(job.id(), job));
-        return new Catalog(
-                this,
-                new State(
-                        clusterUuid(),
-                        version(),
-                        fence(),
-                        indices(),
-                        deleted(),
-                        holds(),
-                        scripts(),
-                        templates(),
-                        rebuilds(),
-                        byId,
-                        extensions()));
+        return changed(draft -> draft.jobs = byId);
     }
 
     Catalog withRebuilds(Stream<Rebuild> next) {
-        return new Catalog(
-                this,
-                new State(
-                        clusterUuid(),
-                        version(),
-                        fence(),
-                        indices(),
-                        deleted(),
-                        holds(),
-                        scripts(),
-                        templates(),
-                        next.toList(),
-                        state.jobs,
-                        extensions()));
+        return changed(draft -> draft.rebuilds = next.toList());
     }
 
     /** It ends any rebuild of the index. It throws a 400 while a snapshot of the index is being taken, which its user may be counting on. */
@@ -382,9 +311,7 @@ public final class Catalog {
         boolean hasScheduled =
                 holds().snapshots().stream().anyMatch(entry -> entry.metadata().contains(index.uuid()));
         return (hasScheduled ? ScheduledSnapshot.withPresentRetentions(this) : this)
-                .withIndices(indices().values().stream()
-                        .filter(other -> !other.name().equals(index.name()))
-                        .toList())
+                .with(table().with(List.of(), List.of(index.name())))
                 .withRebuilds(rebuilds().stream().filter(rebuild -> !rebuild.involves(index.uuid())))
                 .withUnwanted(index.shardIds());
     }
@@ -409,88 +336,43 @@ public final class Catalog {
                 .withUnwanted(job.prepared());
     }
 
-    /** Of two with one name, the later counts. */
-    Catalog withIndices(Collection<IndexMetadata> next) {
-        return withIndices(byName(Collections.emptySortedMap(), next));
-    }
-
-    private Catalog withIndices(SortedMap<String, IndexMetadata> next) {
-        return new Catalog(new State(
-                clusterUuid(),
-                version(),
-                fence(),
-                next,
-                deleted(),
-                holds(),
-                scripts(),
-                templates(),
-                rebuilds(),
-                state.jobs,
-                extensions()));
+    Catalog with(IndexTable next) {
+        return changed(draft -> draft.indices = next);
     }
 
     Catalog withDefinitions(Function<IndexMetadata, Definition> next) {
-        return withIndices(indices().values().stream()
+        return with(IndexTable.of(indices().values().stream()
                 .map(index -> index.with(next.apply(index)))
-                .toList());
+                .toList()));
     }
 
     Catalog withFenceRaised() {
-        return new Catalog(
-                this,
-                new State(
-                        clusterUuid(),
-                        version(),
-                        fence() + 1,
-                        indices(),
-                        deleted(),
-                        holds(),
-                        scripts(),
-                        templates(),
-                        rebuilds(),
-                        state.jobs,
-                        extensions()));
+        return changed(draft -> draft.fence = fence() + 1);
     }
 
     Catalog withVersion(long next) {
-        return new Catalog(
-                this,
-                new State(
-                        clusterUuid(),
-                        next,
-                        fence(),
-                        indices(),
-                        deleted(),
-                        holds(),
-                        scripts(),
-                        templates(),
-                        rebuilds(),
-                        state.jobs,
-                        extensions()));
+        return changed(draft -> draft.version = next);
     }
 
     private Catalog withDeleted(Stream<ShardId> next) {
-        return new Catalog(
-                this,
-                new State(
-                        clusterUuid(),
-                        version(),
-                        fence(),
-                        indices(),
-                        next.toList(),
-                        holds(),
-                        scripts(),
-                        templates(),
-                        rebuilds(),
-                        state.jobs,
-                        extensions()));
+        return changed(draft -> draft.deleted = next.toList());
     }
 
-    private static SortedMap<String, IndexMetadata> byName(
-            SortedMap<String, IndexMetadata> others, Collection<IndexMetadata> indices) {
-        SortedMap<String, IndexMetadata> named = new TreeMap<>(others);
-        indices.forEach(index -> named.put(index.name(), index));
-        return Collections.unmodifiableSortedMap(named);
+    private Catalog changed(Consumer<Draft> change) {
+        Draft next = new Draft();
+        change.accept(next);
+        return new Catalog(new State(
+                clusterUuid(),
+                next.version,
+                next.fence,
+                next.indices,
+                next.deleted,
+                next.holds,
+                next.scripts,
+                next.templates,
+                next.rebuilds,
+                next.jobs,
+                next.extensions));
     }
 
     @Override

@@ -10,9 +10,7 @@ import io.sluice.schema.Records;
 import io.sluice.schema.Tag;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,11 +39,10 @@ record CatalogDelta(
         @Tag(value = 3, critical = true) @Nullable KeyringChange keyring) {
     static CatalogDelta between(Catalog base, Catalog next) {
         List<IndexMetadata> differing = new ArrayList<>();
-        for (IndexMetadata index : next.indices().values()) {
+        for (IndexMetadata index : next.indicesNotIn(base)) {
             IndexMetadata old = base.byUuid(index.uuid());
             if (old == null || !old.definition().equals(index.definition())) differing.add(index);
-            else if (!old.equals(index))
-                differing.add(index.with(index.definition().reference()));
+            else differing.add(index.with(index.definition().reference()));
         }
         CatalogExtensions extensions = next.extensions().with(Keyring.EMPTY);
         return new CatalogDelta(
@@ -56,7 +53,8 @@ record CatalogDelta(
                 differing,
                 next.deleted(),
                 JobNotes.amongRebuilds(next),
-                base.indices().keySet().stream()
+                base.indicesNotIn(next).stream()
+                        .map(IndexMetadata::name)
                         .filter(name -> !next.indices().containsKey(name))
                         .toList(),
                 base.holds().equals(next.holds()) ? null : next.holds(),
@@ -70,19 +68,14 @@ record CatalogDelta(
 
     /** The base must have {@link #baseVersion}. */
     Catalog applyTo(Catalog base) {
-        Map<String, IndexMetadata> all = new TreeMap<>(base.indices());
-        removed.forEach(all::remove);
-        for (IndexMetadata index : indices) {
-            boolean sameDefinition = index.definition().isReference();
-            all.put(
-                    index.name(),
-                    sameDefinition
-                            ? index.with(Objects.requireNonNull(base.byUuid(index.uuid()))
-                                    .definition())
-                            : index);
-        }
+        List<IndexMetadata> whole = indices.stream()
+                .map(index -> index.definition().isReference()
+                        ? index.with(Objects.requireNonNull(base.byUuid(index.uuid()))
+                                .definition())
+                        : index)
+                .toList();
         Keyring keys = base.extensions().keyring();
-        return Catalog.of(clusterUuid, version, fence, List.copyOf(all.values()), deleted)
+        return Catalog.of(clusterUuid, version, fence, base.table().with(whole, removed), deleted)
                 .withDecoded(rebuilds, jobs)
                 .with(holds == null ? base.holds() : holds)
                 .with(scripts == null ? base.scripts() : scripts)

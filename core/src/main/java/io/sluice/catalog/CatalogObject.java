@@ -87,7 +87,8 @@ public record CatalogObject(int format, Catalog catalog, List<Long> recentChange
         if (in.format() == 1) return FirstFormat.decode(in.bytes());
         Body body = Records.read(in, Body.class);
         body.indices.forEach(IndexMetadata::requireSound);
-        Catalog catalog = Catalog.of(body.clusterUuid, body.version, body.fence, body.indices, body.deleted)
+        Catalog catalog = Catalog.of(
+                        body.clusterUuid, body.version, body.fence, IndexTable.of(body.indices), body.deleted)
                 .with(body.holds)
                 .with(body.scripts)
                 .with(body.templates)

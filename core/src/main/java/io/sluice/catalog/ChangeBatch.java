@@ -60,12 +60,15 @@ final class ChangeBatch {
     /** Applies them in order. It may run again on a newer catalog, and the last run's refusals count. */
     Catalog applyTo(Catalog stored) {
         Catalog catalog = stored;
+        long bytes = heapBytes(stored);
         for (Change change : changes) {
             try {
                 Catalog next = Following.noteOwnChanges(catalog, Region.guard(catalog, change.function.apply(catalog)));
                 requireNewVersions(catalog, next);
-                requireRoom(catalog, next);
+                long growth = growth(catalog, next, ChangeBatch::heapBytes);
+                requireRoom(catalog, next, bytes, growth);
                 catalog = requireReadable(catalog, next);
+                bytes += growth;
                 change.refusal = null;
             } catch (RuntimeException e) {
                 change.refusal = e;
@@ -100,13 +103,11 @@ final class ChangeBatch {
         changes.forEach(change -> change.outcome.completeExceptionally(cause));
     }
 
-    private void requireRoom(Catalog before, Catalog after) {
-        if (!isRestore(before, after) && growth(before, after, ChangeBatch::heapBytes) > SLIGHT_GROWTH_BYTES)
-            room.require(heapBytes(after));
+    private void requireRoom(Catalog before, Catalog after, long bytes, long growth) {
+        if (!isRestore(before, after) && growth > SLIGHT_GROWTH_BYTES) room.require(bytes + growth);
         // Other settings are few, and are always taken, so that an index can still be closed or blocked.
         else if (after.indices().size() > before.indices().size()
-                || growth(before, after, ChangeBatch::bytesOfUnboundedParts) > 0)
-            room.requireWithSlack(heapBytes(after));
+                || growth(before, after, ChangeBatch::bytesOfUnboundedParts) > 0) room.requireWithSlack(bytes + growth);
     }
 
     /** A restore brings back what was accepted once, so it is no new input. */
@@ -129,10 +130,7 @@ final class ChangeBatch {
 
     /** Of the indices that the other catalog does not share. Most changes touch one, and aliases take time to weigh. */
     private static long bytesBeyond(Catalog catalog, Catalog other, ToLongFunction<IndexMetadata> bytes) {
-        return catalog.indices().values().stream()
-                .filter(index -> !index.equals(other.byUuid(index.uuid())))
-                .mapToLong(bytes)
-                .sum();
+        return catalog.indicesNotIn(other).stream().mapToLong(bytes).sum();
     }
 
     static long heapBytes(Catalog catalog) {
@@ -147,7 +145,7 @@ final class ChangeBatch {
 
     /** Cleanup takes any other definition of the current version for one that lost a race, though a log might name it. */
     private static void requireNewVersions(Catalog before, Catalog after) {
-        for (IndexMetadata index : after.indices().values()) {
+        for (IndexMetadata index : after.indicesNotIn(before)) {
             IndexMetadata old = before.byUuid(index.uuid());
             if (old != null
                     && index.mappingVersion() <= old.mappingVersion()

@@ -90,7 +90,7 @@ final class DefinitionObjects {
 
     /** A followed index has its leader's definitions under their own ids, since the leader's log records name those. */
     private void uploadLeaders(Catalog changed, Catalog old) {
-        List<IndexMetadata> redefined = changed.indices().values().stream()
+        List<IndexMetadata> redefined = changed.indicesNotIn(old).stream()
                 .filter(index -> index.region() != null && index.definition().isUploaded())
                 .filter(index -> {
                     IndexMetadata before = old.byUuid(index.uuid());
@@ -127,9 +127,8 @@ final class DefinitionObjects {
                 .filter(index -> due.test(index.definition()))
                 .toList();
         if (indices.isEmpty()) return catalog;
-        List<IndexMetadata> all = new ArrayList<>(catalog.indices().values());
-        all.addAll(fibers.map(indices, AT_ONCE, index -> index.with(request.apply(index))));
-        return catalog.withIndices(all);
+        return catalog.with(catalog.table()
+                .with(fibers.map(indices, AT_ONCE, index -> index.with(request.apply(index))), List.of()));
     }
 
     static String key(String indexUuid, Definition.Id id) {

@@ -42,9 +42,11 @@ final class NewNames {
     synchronized void onChange(Catalog next) {
         Catalog before = known;
         known = next;
-        byIndexUuid.keySet().removeIf(uuid -> next.byUuid(uuid) == null);
+        for (IndexMetadata index : before.indicesNotIn(next)) {
+            if (next.byUuid(index.uuid()) == null) byIndexUuid.remove(index.uuid());
+        }
         Naming naming = new Naming(next.version(), Moment.now(fibers));
-        for (IndexMetadata index : next.indices().values()) {
+        for (IndexMetadata index : next.indicesNotIn(before)) {
             if (hasNamesOf(before, index)) continue;
             byIndexUuid.put(index.uuid(), naming);
             latest = naming;

@@ -39,7 +39,7 @@ public final class JobFence {
             if (after.equals(before)) return before;
             run.requireStillRunner();
             Catalog noted = after;
-            for (IndexMetadata index : after.indices().values()) {
+            for (IndexMetadata index : after.indicesNotIn(before)) {
                 if (before.byUuid(index.uuid()) != null) continue;
                 if (before.job(run.id()).hasSettled(index.name())
                         || DeletedNames.include(before, run.id(), index.name()))

@@ -9,7 +9,6 @@ import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexExpression;
 import io.sluice.json.Json;
 import io.sluice.source.Wildcards;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -277,17 +276,18 @@ public record AliasChanges(List<Action> actions, boolean ofNewIndex) {
         return selected;
     }
 
-    private static void checkWriteIndices(Catalog catalog) {
-        Map<String, String> writeIndices = new HashMap<>();
-        for (IndexMetadata index : catalog.indices().values()) {
-            index.aliases().forEachEntry((alias, options) -> {
-                String other =
-                        options.path("is_write_index").asBoolean() ? writeIndices.put(alias, index.name()) : null;
-                if (other != null) {
-                    throw SluiceException.illegalArgument(
-                            "alias [" + alias + "] has more than one write index [" + other + "," + index.name() + "]");
-                }
-            });
+    private void checkWriteIndices(Catalog catalog) {
+        for (String alias : aliasNames().toList()) {
+            List<String> writeIndices = catalog.byAlias(alias).stream()
+                    .filter(index ->
+                            index.aliases().path(alias).path("is_write_index").asBoolean())
+                    .map(IndexMetadata::name)
+                    .limit(2)
+                    .toList();
+            if (writeIndices.size() > 1) {
+                throw SluiceException.illegalArgument(
+                        "alias [" + alias + "] has more than one write index [" + String.join(",", writeIndices) + "]");
+            }
         }
     }
 

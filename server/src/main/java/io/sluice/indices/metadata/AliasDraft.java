@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 
 /**
@@ -40,7 +41,7 @@ final class AliasDraft {
 
     AliasDraft(Catalog base) {
         this.base = base;
-        this.baseAliases = countAliases(base);
+        this.baseAliases = base.aliasCount();
     }
 
     Catalog base() {
@@ -85,15 +86,16 @@ final class AliasDraft {
 
     /** The catalog with the changes, or a 4xx. The guard is given each index that changes, and may refuse it. */
     Catalog finish(UnaryOperator<IndexMetadata> guard) {
-        List<IndexMetadata> indices = base.indices().values().stream()
-                .filter(index -> edited.containsKey(index.name()))
+        List<IndexMetadata> indices = edited.keySet().stream()
+                .sorted()
+                .map(name -> Objects.requireNonNull(base.indices().get(name)))
                 .toList();
         Catalog next = CatalogEditor.changeEach(base, indices, index -> {
             checkFilters(index);
             ObjectNode aliases = aliasesOf(index);
             return aliases.equals(index.aliases()) ? index : guard.apply(index).withAliases(aliases);
         });
-        if (countAliases(next) > Math.max(MAX_ALIASES, baseAliases)) throw tooMany();
+        if (next.aliasCount() > Math.max(MAX_ALIASES, baseAliases)) throw tooMany();
         return next;
     }
 
@@ -115,12 +117,6 @@ final class AliasDraft {
             throw SluiceException.illegalArgument("the actions would compare over " + MAX_COMPARISONS
                     + " names. Use fewer patterns, or send the actions in several requests");
         }
-    }
-
-    private static int countAliases(Catalog catalog) {
-        return catalog.indices().values().stream()
-                .mapToInt(index -> index.aliases().size())
-                .sum();
     }
 
     private static SluiceException tooMany() {

@@ -231,9 +231,7 @@ public final class IndexLifecycle implements IndexCreator {
 
     private void checkRoom(Catalog catalog, IndexMetadata index) {
         int limit = MAX_SHARDS_PER_NODE * Math.max(1, cluster.layout().nodes().size());
-        int open = catalog.indices().values().stream()
-                .mapToInt(IndexMetadata::shards)
-                .sum();
+        long open = catalog.shardCount();
         if (open + index.shards() > limit) {
             throw new SluiceException(
                     400,

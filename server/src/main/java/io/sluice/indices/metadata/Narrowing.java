@@ -38,9 +38,8 @@ public final class Narrowing implements UnaryOperator<Catalog> {
         Catalog after = change.apply(before);
         Map<String, IndexMetadata> found = new LinkedHashMap<>();
         repeated.apply(before).forEach(index -> found.put(index.uuid(), index));
-        for (IndexMetadata now : after.indices().values()) {
+        for (IndexMetadata now : after.indicesNotIn(before)) {
             IndexMetadata was = before.byUuid(now.uuid());
-            if (now.equals(was)) continue;
             SynonymSets.requireNewlyNamed(was, now, after);
             if (was != null && takesLess(was, now)) found.put(now.uuid(), now);
             now.aliases().forEachEntry((alias, options) -> {
