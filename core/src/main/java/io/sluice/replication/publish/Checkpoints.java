@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
 final class Checkpoints {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
 
+    /** So little adds nothing to the time that a manifest takes to store. */
+    private static final long MOVED_WITH_MANIFEST_BYTES = 64 << 10;
+
     /** A checkpoint that is stored, or about to be, and waits for a head to name it. */
     record Staged(Manifest manifest, Pointer pointer, boolean inherited) {
         Set<String> keys() {
@@ -160,9 +163,12 @@ final class Checkpoints {
         return new Staged(manifest, bundle.addManifest(manifest, sliceStart), places.usesInheritedPack());
     }
 
-    /** Stores a manifest under the shard, for a shard that has gone quiet and must not pin a pack. */
+    /** Stores a manifest under the shard, for a shard that has gone quiet and must not pin a pack. A small one's files move with it. */
     void stageAlone(CommitPoint commitPoint, StuckUpload stuck) {
-        stage(objects.store(Priority.URGENT, stuck::watch, bundle -> writeInto(bundle, commitPoint)));
+        stage(objects.store(Priority.URGENT, stuck::watch, bundle -> {
+            places.move(bundle.addFiles(storage, movingWithManifest()), node.now());
+            return writeInto(bundle, commitPoint);
+        }));
     }
 
     /** Heads name a merge as pending until they can name the checkpoint that uses it, or replicas would drop it. */
@@ -189,7 +195,16 @@ final class Checkpoints {
     /** Whether a checkpoint is due only so that old objects can go. */
     boolean pinsOldObjects() {
         if (moving || published == null) return false;
-        return moved || (Keys.isPack(published.pointer().slice().key()) && publishedAt <= tooOldForPack());
+        return moved
+                || !movingWithManifest().isEmpty()
+                || (Keys.isPack(published.pointer().slice().key()) && publishedAt <= tooOldForPack());
+    }
+
+    private List<IndexFile> movingWithManifest() {
+        List<IndexFile> due = places.dueToMove(node.now(), node.cleanupGraceMillis());
+        return IndexFile.totalLength(due) <= Math.min(MOVED_WITH_MANIFEST_BYTES, node.packBytes() / 8)
+                ? due
+                : List.of();
     }
 
     /** Starts to store again, under the shard, the files that have stayed in packs for long. */

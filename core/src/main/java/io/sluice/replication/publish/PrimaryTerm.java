@@ -45,6 +45,9 @@ public final class PrimaryTerm {
 
     private static final long CHORES_EVERY_MILLIS = 1_000;
 
+    /** Each head names all shards, so thousands that go quiet one after another share theirs. */
+    private static final long SHARED_HEAD_MILLIS = 1_500;
+
     /** A write waits for no refresh that is further off than this. */
     private static final long LONGEST_AWAITED_REFRESH_MILLIS = 2_000;
 
@@ -209,7 +212,7 @@ public final class PrimaryTerm {
     }
 
     private void serveOneRound(Primary primary) {
-        boolean rested = restIfIdle(primary);
+        boolean rested = restIfIdle(primary, node.passes().idleGapMillis(writer.shardCount(), 0));
         long due = nextRefreshAt();
         if (!rested) wake.await(Math.min(due - node.now(), CHORES_EVERY_MILLIS));
         checkRunning();
@@ -227,7 +230,10 @@ public final class PrimaryTerm {
             if (forced) node.fibers().await(writer.log().confirm());
             if (!changed && checkpoints.pinsOldObjects()) {
                 checkpoints.stageAlone(Objects.requireNonNull(capture).commitPoint(), whenStuck());
-                writer.publisher().awaitNextCheckpoint(this);
+                if (!forced) restIfIdle(primary, SHARED_HEAD_MILLIS);
+                if (checkpoints.hasUnpublished()) writer.publisher().awaitNextCheckpoint(this);
+                // The rest may have taken a signal that was meant for the next round.
+                wake.raise();
             }
         }
         if (refresh && departing) preparation.onRefreshed();
@@ -243,9 +249,10 @@ public final class PrimaryTerm {
     }
 
     /** Among thousands, a shard with nothing to publish sleeps through its refreshes. Its next write wakes it. */
-    private boolean restIfIdle(Primary primary) {
-        long millis = node.passes().idleGapMillis(writer.shardCount(), 0);
-        if (millis == 0 || preparation.isPlanned() || checkpoints.merges().inFlight() > 0) return false;
+    private boolean restIfIdle(Primary primary, long millis) {
+        if (!node.passes().areMany(writer.shardCount())
+                || preparation.isPlanned()
+                || checkpoints.merges().inFlight() > 0) return false;
         // Set before the look, so that a write which the look misses sees it.
         resting = true;
         boolean idle = !hasChanged(primary);
@@ -425,14 +432,14 @@ public final class PrimaryTerm {
     boolean hasNews() {
         Head.Entry stored = storedEntry;
         if (stored == null || stored.released()) return stored == null && checkpoints.hasUnpublished();
-        return forfeited || needsHead(false) || !stored.leaving().equals(trackedCopies.leaving());
+        return awaitsHead() || needsHead(false) || !stored.leaving().equals(trackedCopies.leaving());
     }
 
     /** Whether that is worth a head of its own. */
     boolean needsHead(boolean mayWait) {
         Head.Entry stored = storedEntry;
         return stored == null
-                || checkpoints.hasUnpublished()
+                || (checkpoints.hasUnpublished() && !resting)
                 || trackedCopies.needsPublishing()
                 || (!mayWait && differsFrom(stored));
     }
