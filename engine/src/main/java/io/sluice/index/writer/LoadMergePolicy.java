@@ -46,6 +46,9 @@ final class LoadMergePolicy extends FilterMergePolicy {
     /** The load will probably replace the rest too. */
     private static final double MOST_DELETED_IN_A_LOAD = 0.6;
 
+    /** A little over half, since a flush deletes what it replaces before it adds its segments. */
+    private static final double MOST_DELETED_OF_A_SHARD = 0.55;
+
     /** So the log, the flush and both merges together stay within the 3 KB that an update may upload. */
     private static final int MOST_BYTES_OF_A_SHORT_DOC = 768;
 
@@ -71,7 +74,9 @@ final class LoadMergePolicy extends FilterMergePolicy {
         Set<SegmentCommitInfo> leftAlone = new HashSet<>();
         Load now = load.get();
         long smallMergedBytes = now == Load.THIN ? 0 : smallestPile / 2;
-        double mostDeleted = now == Load.NONE ? MOST_DELETED : MOST_DELETED_IN_A_LOAD;
+        boolean keepsDeleted = now == Load.FULL && isMostlyLive(segments, context);
+        double mostDeleted = keepsDeleted ? 1 : now == Load.NONE ? MOST_DELETED : MOST_DELETED_IN_A_LOAD;
+        List<SegmentCommitInfo> beingReplaced = new ArrayList<>();
         long settledBytes = 0;
         long leastLeftAlone = Math.clamp(bytesOf(segments) / 8, smallestPile / 2, largestPile / 6);
         for (SegmentCommitInfo segment : segments) {
@@ -82,9 +87,12 @@ final class LoadMergePolicy extends FilterMergePolicy {
             }
             settledBytes += segment.sizeInBytes();
             if (free && isOfOnePass(segment, leastLeftAlone, mostDeleted, context)) leftAlone.add(segment);
-            if (free && isJoinable(segment)) joinable.add(segment);
+            boolean isReplaced = keepsDeleted && !hasFewerDeleted(segment, MOST_DELETED, context);
+            if (isReplaced && segment.sizeInBytes() > largestPile) beingReplaced.add(segment);
+            if (free && !isReplaced && isJoinable(segment)) joinable.add(segment);
         }
         if (leftAlone.size() > MOST_LEFT_ALONE) leftAlone.clear();
+        leftAlone.addAll(beingReplaced);
         boolean goesOn = now != Load.NONE;
         long loadedBytes = settledBeforeLoad < 0 ? 0 : bytesOf(segments) - settledBeforeLoad;
         if (!goesOn || settledBeforeLoad < 0) settledBeforeLoad = goesOn ? settledBytes : -1;
@@ -128,7 +136,22 @@ final class LoadMergePolicy extends FilterMergePolicy {
             throws IOException {
         return segment.sizeInBytes() > leastBytes
                 && segment.sizeInBytes() <= largestPile
-                && context.numDeletesToMerge(segment) < mostDeleted * segment.info.maxDoc();
+                && hasFewerDeleted(segment, mostDeleted, context);
+    }
+
+    private static boolean hasFewerDeleted(SegmentCommitInfo segment, double share, MergeContext context)
+            throws IOException {
+        return context.numDeletesToMerge(segment) < share * segment.info.maxDoc();
+    }
+
+    /**
+     * A feed that replaces every document once stays so until its end, when the old segments go for nothing. To rewrite them on
+     * the way would copy about as many documents as it brings.
+     */
+    private static boolean isMostlyLive(SegmentInfos segments, MergeContext context) throws IOException {
+        long deleted = 0;
+        for (SegmentCommitInfo segment : segments) deleted += context.numDeletesToMerge(segment);
+        return deleted <= MOST_DELETED_OF_A_SHARD * segments.totalMaxDoc();
     }
 
     private boolean isJoinable(SegmentCommitInfo segment) throws IOException {

@@ -3,16 +3,23 @@ package io.sluice.index.writer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.lucene.document.BinaryDocValuesField;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.MergePolicy;
 import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.index.SerialMergeScheduler;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TieredMergePolicy;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.util.BytesRef;
@@ -26,6 +33,8 @@ final class LoadMergePolicyTest {
     private final AtomicReference<Load> load = new AtomicReference<>(Load.FULL);
     private final Random random = new Random(1);
     private int docsInAFlush = 1;
+    private List<Integer> ids = List.of();
+    private int written;
     private long mergedBytes;
     private long largestMerge;
 
@@ -78,6 +87,38 @@ final class LoadMergePolicyTest {
     }
 
     @Test
+    void aLoadThatReplacesEverythingCopiesNothingThatItWillReplace() throws IOException {
+        docsInAFlush = 20;
+        try (IndexWriter writer = writer()) {
+            ids = IntStream.range(0, 100 * docsInAFlush).boxed().collect(Collectors.toCollection(ArrayList::new));
+            load(writer, 100);
+            writer.forceMerge(1);
+            mergedBytes = 0;
+            load.set(Load.FULL);
+            Collections.shuffle(ids, random);
+            for (int i = 0; i < 100; i++) {
+                flush(writer);
+                assertThat(segments(writer)).isPositive();
+            }
+            assertThat(writer.getDocStats().maxDoc).isEqualTo(ids.size());
+            assertThat(mergedBytes).isLessThan(105L * FLUSH_BYTES);
+        }
+    }
+
+    @Test
+    void aLoadThatNeverEndsKeepsAboutHalfOfTheShardLive() throws IOException {
+        docsInAFlush = 20;
+        try (IndexWriter writer = writer()) {
+            ids = random.ints(500L * docsInAFlush, 0, 1_000).boxed().toList();
+            for (int i = 0; i < 500; i++) {
+                flush(writer);
+                assertThat(segments(writer)).isPositive();
+                assertThat(writer.getDocStats().maxDoc).isLessThan(2_700);
+            }
+        }
+    }
+
+    @Test
     void aThinLoadKeepsFewSegments() throws IOException {
         load.set(Load.THIN);
         try (IndexWriter writer = writer()) {
@@ -116,7 +157,13 @@ final class LoadMergePolicyTest {
         for (int i = 0; i < docsInAFlush; i++) {
             byte[] noise = new byte[FLUSH_BYTES / docsInAFlush];
             random.nextBytes(noise);
-            writer.addDocument(List.of(new BinaryDocValuesField("noise", new BytesRef(noise))));
+            var value = new BinaryDocValuesField("noise", new BytesRef(noise));
+            if (ids.isEmpty()) {
+                writer.addDocument(List.of(value));
+            } else {
+                Term id = new Term("id", ids.get(written++ % ids.size()).toString());
+                writer.updateDocument(id, List.of(value, new StringField(id.field(), id.text(), Field.Store.NO)));
+            }
         }
         writer.flush();
     }
