@@ -1,10 +1,13 @@
 package io.sluice.binary;
 
 import io.sluice.error.SluiceException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +25,15 @@ public final class Encoder {
     /** Fixed, since the level may rise halfway through an object. */
     private final int format;
 
-    private byte[] buffer = new byte[256];
+    /** Up to this length the buffer doubles. A full one then joins {@link #filled}, or a bulk would be copied three times as it grew. */
+    private static final int PIECE_BYTES = 32 << 10;
+
+    private byte[] buffer = new byte[64];
+
+    /** What comes before the buffer. */
+    private List<ByteBuffer> filled = List.of();
+
+    private int filledBytes;
     private int size;
     private boolean exact;
 
@@ -162,10 +173,25 @@ public final class Encoder {
     }
 
     public byte[] toBytes() {
-        return Arrays.copyOf(buffer, size);
+        if (filled.isEmpty()) return Arrays.copyOf(buffer, size);
+        ByteBuffer all = ByteBuffer.allocate(Math.addExact(filledBytes, size));
+        for (ByteBuffer piece : filled) all.put(piece.rewind());
+        return all.put(buffer, 0, size).array();
     }
 
     private void reserve(int more) {
-        if (buffer.length - size < more) buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, more), size * 2));
+        if (buffer.length - size < more) makeRoom(more);
+    }
+
+    private void makeRoom(int more) {
+        if (more <= PIECE_BYTES - size) {
+            buffer = Arrays.copyOf(buffer, Math.clamp(2L * buffer.length, size + more, PIECE_BYTES));
+            return;
+        }
+        if (filled.isEmpty()) filled = new ArrayList<>();
+        filled.add(ByteBuffer.wrap(buffer, 0, size));
+        filledBytes = Math.addExact(filledBytes, size);
+        buffer = new byte[Math.max(more, PIECE_BYTES)];
+        size = 0;
     }
 }

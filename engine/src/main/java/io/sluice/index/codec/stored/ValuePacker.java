@@ -1,15 +1,21 @@
 package io.sluice.index.codec.stored;
 
 import com.github.luben.zstd.ZstdCompressCtx;
+import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Brings values into the form that one new segment stores. */
 final class ValuePacker implements AutoCloseable {
     static final int LEVEL = 3;
 
+    /** With a byte for each 128, this is more than zstd adds to what it cannot shrink. */
+    private static final int MOST_BYTES_OF_A_FRAME = 128;
+
     final @Nullable Dictionary dictionary;
     private final int leastBytes;
     private @Nullable ZstdCompressCtx context;
+    private byte[] room = {};
     private long packed;
 
     ValuePacker(@Nullable Dictionary dictionary, int leastBytes) {
@@ -33,9 +39,11 @@ final class ValuePacker implements AutoCloseable {
         if (isInForm(value)) return value;
         byte[] bytes = value.bytes();
         if (context == null) context = open();
-        byte[] stored = context.compress(bytes);
+        room = ArrayUtil.growNoCopy(room, bytes.length + bytes.length / 128 + MOST_BYTES_OF_A_FRAME);
+        int length = context.compress(room, bytes);
         packed++;
-        if (stored.length >= bytes.length) return Value.plain(bytes);
+        if (length >= bytes.length) return Value.plain(bytes);
+        byte[] stored = Arrays.copyOf(room, length);
         return new Value(
                 dictionary == null ? Packing.ZSTD : Packing.ZSTD_WITH_DICTIONARY, stored, bytes.length, dictionary);
     }
