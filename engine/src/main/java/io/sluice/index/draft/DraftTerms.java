@@ -13,6 +13,7 @@ final class DraftTerms {
     private static final int NUMBER_BITS = 21;
     private static final int LONGEST_IN_A_SLOT = 12;
     private static final int LENGTH_BITS = 4;
+    private static final int MOST_IN_THE_CACHE = 256;
 
     /** A round of sorting packs this many bytes of a term, their count and its number in a long. */
     private static final int BYTES_A_ROUND = 5;
@@ -62,6 +63,20 @@ final class DraftTerms {
         batch.fetched = fetched;
         for (int i = 0; i < count; i++)
             batch.numbers[i] = numberOf(tokens.term(from + i, term), batch.heads[i], batch.tails[i]);
+    }
+
+    /** Where the search for the term would start now. */
+    int slotOf(BytesRef term) {
+        return slotOf(headOf(term), tailOf(term));
+    }
+
+    long read(int slot) {
+        return slots[slot + 1];
+    }
+
+    /** Whether its table is unlikely to stay in a core's cache. */
+    boolean isLarge() {
+        return size > MOST_IN_THE_CACHE;
     }
 
     private static long headOf(BytesRef term) {

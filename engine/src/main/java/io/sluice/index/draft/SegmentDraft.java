@@ -15,6 +15,7 @@ import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +92,7 @@ public final class SegmentDraft {
         for (List<IndexableField> document : block) {
             if (!findTargets(document)) return NOT_TAKEN;
         }
+        readSlotsAhead(block.getLast());
         int firstDoc = docs;
         try {
             int next = 0;
@@ -150,6 +152,24 @@ public final class SegmentDraft {
         for (int i = first; i < targets.size(); i++) fits &= targets.get(i).isWhole();
         for (int i = first; i < targets.size(); i++) targets.get(i).forgetParts();
         return fits;
+    }
+
+    /** Each keyword would wait for memory in its turn. In a loop of their own the waits overlap. */
+    private void readSlotsAhead(List<IndexableField> root) {
+        int first = targets.size() - root.size();
+        int count = 0;
+        for (int i = first; i < targets.size() && count < TokenBatch.SIZE; i++) {
+            DraftTerms terms = targets.get(i).terms;
+            if ((parts[i] & DraftField.DOC_VALUES) == 0 || !terms.isLarge()) continue;
+            BytesRef term = root.get(i - first).binaryValue();
+            if (term != null) batch.occurrences[count++] = (long) i << Integer.SIZE | terms.slotOf(term);
+        }
+        long fetched = 0;
+        for (int i = 0; i < count; i++) {
+            long slot = batch.occurrences[i];
+            fetched += targets.get((int) (slot >>> Integer.SIZE)).terms.read((int) slot);
+        }
+        batch.fetched = fetched;
     }
 
     private @Nullable DraftField field(String name) {
