@@ -103,6 +103,22 @@ class ShardWriterTest extends ShardTestBase {
     }
 
     @Test
+    void idsThatAreAskedForInTheirOrderFindOnlyLiveDocuments() throws IOException {
+        for (int i = 0; i < 40; i++)
+            writer.put(Unmapped.document("id" + i, null, 1, i, 1, new byte[] {1}), List.of(), true);
+        writer.flush();
+        for (int i = 5; i < 40; i += 5)
+            writer.put(Unmapped.document("id" + i, null, 2, 40 + i, 1, new byte[] {2}), List.of(), false);
+        for (int i = 7; i < 40; i += 10) writer.delete("id" + i);
+        writer.flush();
+        for (int i = 0; i < 42; i++) {
+            StoredDocument found = Unmapped.lookup(writer, "id" + i, true);
+            assertThat(found == null ? -1 : found.seqNo())
+                    .isEqualTo(i % 10 == 7 || i >= 40 ? -1 : i > 0 && i % 5 == 0 ? 40 + i : i);
+        }
+    }
+
+    @Test
     void lookupSeesTheLastFlush() throws IOException {
         writer.put(Unmapped.document("é/1", null, 7, 8, 9, new byte[] {1, 2}), List.of(), true);
         assertThat(Unmapped.lookup(writer, "é/1", true)).isNull();
