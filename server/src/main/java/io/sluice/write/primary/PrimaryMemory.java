@@ -110,6 +110,7 @@ final class PrimaryMemory {
         updateAccounts();
         long unflushedLimit = unflushed.roomBytes();
         try {
+            grown.flushIfALoadBegins();
             if (grown.unflushedBytes() > SHARD_UNFLUSHED_BYTES) grown.flush();
             // Others may have grown too, while their own threads waited for the same flush as this one.
             for (int left = shards.size(); left > 0 && unflushedBytes() > unflushedLimit; left--) {

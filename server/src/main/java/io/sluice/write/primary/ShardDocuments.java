@@ -5,6 +5,7 @@ import io.sluice.index.document.IndexedBy;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.writer.DocLocation;
 import io.sluice.index.writer.Drafts;
+import io.sluice.index.writer.Load;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.runtime.HelperPool;
 import io.sluice.write.Document;
@@ -180,7 +181,7 @@ final class ShardDocuments {
     void tick() throws IOException {
         pace.tick();
         writer.mergeIfCrowded();
-        writer.setLoad(pace.load(writer.docsInShard(), fedTogether));
+        writer.setLoad(load());
     }
 
     /** @param place where it was found, if that is known */
@@ -201,6 +202,15 @@ final class ShardDocuments {
     /** Has {@link #unflushedBytes} count what was {@link #index indexed} and is not remembered yet. */
     void measureBuffers() {
         writerBytes = writer.ramBytesUsed();
+    }
+
+    /** Call it after a write. Drafts take only the fields that a flush has shown, and a load's first second would go without them. */
+    void flushIfALoadBegins() throws IOException {
+        if (!isLoading() && load() != Load.NONE) flush();
+    }
+
+    private Load load() {
+        return pace.load(writer.docsInShard(), fedTogether);
     }
 
     /** Flushes, unless another thread's flush has meanwhile made that needless. */
@@ -226,7 +236,7 @@ final class ShardDocuments {
 
     /** Writes out what several threads have indexed, which a capture would do before its cut. Writes may go on meanwhile. */
     void flushBuffers() throws IOException {
-        writer.setLoad(pace.load(writer.docsInShard(), fedTogether));
+        writer.setLoad(load());
         int count = buffers.getAndSet(0);
         if (count > 1) writer.flushBuffers(count);
     }
