@@ -88,6 +88,6 @@ With one shard of 200 MB, a pause during which it grew by 12 MB cost 13 MB, and 
 ## What is left
 
 - A log crosses the link once for each of the follower's writers that has shards in it.
-- A promotion is of one index. What the old region creates or rebuilds while it is cut off is not fenced.
-- After two forced promotions that did not see each other, the export can list deletes of documents that only the new leader had.
+- A promotion is of one index. What the old region creates or rebuilds while it is cut off is not fenced: nobody else leads it, so a fence would leave it with no writer at all. The export refuses if an alias has moved there.
+- After two forced promotions that did not see each other, the export refuses. It would need the state at the first fork, whose snapshot may be gone.
 - Both regions must write the same formats, which the next feature level must take into account.

@@ -533,6 +533,68 @@ def a_region_that_has_just_begun_to_follow_back_is_forced(east, west):
     expect([line["price"] for line in lines[1::2]], [30], "the export")
 
 
+def export_is_refused(region, index, words):
+    file = Path(region.dir) / f"{index}.ndjson"
+    done = region.export_left_behind(index, file, check=False)
+    got = done.returncode > 0, words in done.stderr, file.exists()
+    expect(got, (True, True, False), done.stdout + done.stderr)
+    return file
+
+
+@story
+def two_forced_promotions_that_miss_each_other(east, west):
+    create(east, "split")
+    west.follow("split")
+    west.ok("POST", REPLICATION + "split/_pause", {})
+    put(east, "split", [30])
+    promote(west, "split", "?force=true")
+    put(west, "split", [31])
+    west.await_fence("split")
+    promote(east, "split", "?force=true")
+    east.await_fence("split")
+    export_is_refused(west, "split", "no export would be exact")
+    west.ok("POST", "/split/_clone/split-kept")
+    soon(lambda: len(hits(west, "split-kept")), 21, "the clone's documents")
+
+
+@story
+def a_rebuild_behind_a_cut_link(east, west):
+    create(east, "cut-1", aliases={"cut": {}})
+    west.follow("cut-1")
+    cut_link(east, "refuse")
+    try:
+        promote(west, "cut-1", "?force=true")
+        put(east, "cut", [30])
+        rebuild(east, "cut-1", "cut-2")
+        put(east, "cut", [31])
+    finally:
+        cut_link(east, None)
+    west.await_fence("cut-1")
+    file = export_is_refused(east, "cut-1", "to [cut-2], which is not fenced")
+    east.export_left_behind("cut-1", file, "--this-index-only")
+    lines = [json.loads(line) for line in file.read_text().splitlines()]
+    expect([line["price"] for line in lines[1::2]], [30], "the export")
+
+
+@story
+def a_paused_follower_is_green_and_its_copies_move(east, west):
+    create(east, "still")
+    west.follow("still")
+    wanted = agree(east, "still")
+    west.ok("POST", REPLICATION + "still/_pause", {})
+    until(lambda: west.call("GET", "/still/_count")[0] == 503, what="a refusal")
+    time.sleep(2)
+    expect(west.ok("GET", "/_cluster/health/still")["status"], "green", "health")
+    drain = f"/_nodes/{west.holders('still', 0)[0]}/_drain"
+    west.ok("POST", drain)
+    try:
+        until(lambda: west.ok("GET", drain)["done"], 60, "the copies to move")
+    finally:
+        west.ok("DELETE", drain)
+    west.ok("POST", REPLICATION + "still/_resume", {})
+    soon(lambda: hits(west, "still"), wanted, "documents")
+
+
 @story
 def a_paused_follower_holds_nothing_at_the_leader(east, west):
     def stored(region):

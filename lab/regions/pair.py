@@ -52,9 +52,9 @@ class Region(Cluster):
         self.ok("PUT", f"{REPLICATION}{index}/_start{query}", source(index))
         self.await_status(index, "SYNCING")
 
-    def export_left_behind(self, index, file):
-        options = "--cluster", self.dir, "--new-cluster", self.other.dir
-        return self.run("export-left-behind", index, file, *options)
+    def export_left_behind(self, index, file, *more, check=True):
+        options = "--cluster", self.dir, "--new-cluster", self.other.dir, *more
+        return self.run("export-left-behind", index, file, *options, check=check)
 
 
 class Pair:

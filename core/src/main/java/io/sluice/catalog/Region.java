@@ -75,23 +75,29 @@ public record Region(
      * @param lastSeqNos each shard's last write from before, once it leads
      * @param settled whether the other region is known to take no writes
      * @param snapshot the name of one that holds the index as a forced promotion left it, or empty
+     * @param hadFollowed whether every shard had a checkpoint of the leader that it took over from
      */
     public record Promotion(
             @Tag(1) boolean forced,
             @Tag(2) long completeAtMillis,
             @Tag(3) List<@PlusOne Long> lastSeqNos,
             @Tag(4) boolean settled,
-            @Tag(5) String snapshot) {
-        public static Promotion begun(boolean forced, long completeAtMillis) {
-            return new Promotion(forced, completeAtMillis, List.of(), !forced, "");
+            @Tag(5) String snapshot,
+            @Tag(6) boolean hadFollowed) {
+        public static Promotion byPlan(long completeAtMillis) {
+            return new Promotion(false, completeAtMillis, List.of(), true, "", true);
+        }
+
+        public static Promotion byForce(long completeAtMillis, boolean hadFollowed) {
+            return new Promotion(true, completeAtMillis, List.of(), false, "", hadFollowed);
         }
 
         public Promotion endingAt(List<Long> seqNos, String base) {
-            return new Promotion(forced, completeAtMillis, seqNos, settled, base);
+            return new Promotion(forced, completeAtMillis, seqNos, settled, base, hadFollowed);
         }
 
         public Promotion asSettled() {
-            return new Promotion(forced, completeAtMillis, lastSeqNos, true, snapshot);
+            return new Promotion(forced, completeAtMillis, lastSeqNos, true, snapshot, hadFollowed);
         }
     }
 
@@ -173,7 +179,9 @@ public record Region(
 
     /** An index that had no part before is given as null. */
     public static Region fenced(@Nullable Region before, Peer successor) {
-        return new Region(Role.FENCED, before == null ? 0 : before.era, successor, 0, false, "", null);
+        return before == null
+                ? new Region(Role.FENCED, 0, successor, 0, false, "", null)
+                : new Region(Role.FENCED, before.era, successor, 0, false, "", before.promotion);
     }
 
     /** Whether its shards have importers in place of primaries. */

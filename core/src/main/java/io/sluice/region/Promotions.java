@@ -49,8 +49,11 @@ record Promotions(
     }
 
     /** The index as it begins to open without the other region. */
-    static IndexMetadata forced(IndexMetadata index, long completeAtMillis) {
-        Region next = index.requireRegion().opening(Region.Promotion.begun(true, completeAtMillis));
+    static IndexMetadata forced(IndexMetadata index, List<Position> shards) {
+        Region region = index.requireRegion();
+        Region next = region.opening(Region.Promotion.byForce(
+                shards.stream().mapToLong(Position::completeAtMillis).min().orElseThrow(),
+                shards.stream().allMatch(shard -> shard.hasOriginIn(region.era()))));
         long version = Math.max(index.mappingVersion() + 1, next.era() << VERSION_BITS_OF_AN_ERA);
         return index.with(index.definition().with(version, index.origin())).with(next);
     }
@@ -85,7 +88,7 @@ record Promotions(
                 && shard.lastSeqNo() >= last.get(shard.shard().number());
         if (positions.awaitAll(index, hasAll, wanted) == null) return;
         fence.awaitReaders();
-        change(index, now -> now.with(now.requireRegion().opening(Region.Promotion.begun(false, fencedAt))));
+        change(index, now -> now.with(now.requireRegion().opening(Region.Promotion.byPlan(fencedAt))));
     }
 
     /** The leader's index, or a 4xx unless it leads in the era that this one follows, or is fenced by it already. */

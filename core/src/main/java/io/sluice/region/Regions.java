@@ -302,9 +302,7 @@ public final class Regions {
                 throw conflict("shard " + shard.shard().number() + " of [" + index.name()
                         + "] has nothing from its leader yet");
         }
-        long completeAt =
-                shards.stream().mapToLong(Position::completeAtMillis).min().orElseThrow();
-        change(index, now -> Promotions.forced(now, completeAt), terms);
+        change(index, now -> Promotions.forced(now, shards), terms);
     }
 
     private void change(IndexMetadata index, UnaryOperator<IndexMetadata> change, ChangeTerms terms) {

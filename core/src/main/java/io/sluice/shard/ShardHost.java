@@ -49,6 +49,11 @@ public interface ShardHost extends HistoryContext {
         return false;
     }
 
+    /** Whether the shard's index is fenced or paused, and so falls behind another region until an operator acts. It does not block. */
+    default boolean standsStill(ShardId shard) {
+        return false;
+    }
+
     /** Completes once this node knows of any fence so far. Null if no other region can have taken a write behind one yet. It does not block. */
     default @Nullable CompletableFuture<?> lookForFence(ShardId shard) {
         return null;

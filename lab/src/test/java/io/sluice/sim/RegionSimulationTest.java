@@ -1,5 +1,6 @@
 package io.sluice.sim;
 
+import io.sluice.cluster.NodeStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -161,6 +162,8 @@ final class RegionSimulationTest {
                     .join();
             sim.runFor(11_000);
             assertThat(sim.anyAnswers(sim.west)).isFalse();
+            for (LuceneNode.Run run : sim.west.running())
+                assertThat(run.replication.copies()).allMatch(NodeStatus.CopyStatus::serving);
             sim.ask(sim.west, run -> run.regions.resume(SimRegion.INDEX, RegionSimulation.terms(run)))
                     .join();
             sim.settle();

@@ -176,6 +176,12 @@ final class LuceneHost implements ShardHost, RegionHost {
     }
 
     @Override
+    public boolean standsStill(ShardId shard) {
+        IndexMetadata index = catalog.current().byUuid(shard.indexUuid());
+        return index != null && index.region() != null && index.region().standsStill();
+    }
+
+    @Override
     public @Nullable CompletableFuture<?> lookForFence(ShardId shard) {
         boolean mayLackFence = Region.mayLackFence(catalog);
         Region.Role role = roleOf(shard);

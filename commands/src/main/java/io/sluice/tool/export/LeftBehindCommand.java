@@ -15,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -44,6 +45,12 @@ public final class LeftBehindCommand implements Callable<Integer> {
     @Option(names = "--new-cluster", paramLabel = "DIR", description = "Or its directory, if it is local.")
     private @Nullable Path newCluster;
 
+    @Option(
+            names = "--this-index-only",
+            description =
+                    "Go on even if the old region has moved an alias to another index, whose writes are left out.")
+    private boolean thisIndexOnly;
+
     @Mixin
     private NodeOptions servers;
 
@@ -64,9 +71,37 @@ public final class LeftBehindCommand implements Callable<Integer> {
             if (!promotion.path("old_leader_fenced").asBoolean())
                 throw new IOException(
                         "the new leader is still fencing [" + index + "]. Run this again in a few seconds");
+            // The new leader's base then has writes that this index never had, which would look deleted or undone.
+            if (fenced.path("led_by_force").asBoolean()
+                    && !promotion.path("had_followed").asBoolean())
+                throw new IOException("both regions were promoted by force, and [" + name + "] never followed [" + index
+                        + "] in between. So each has writes that the other lacks, and no export would be exact. Keep ["
+                        + index + "] with _clone, and replay your feed");
+            if (!thisIndexOnly) requireNoMovedAlias(old, leader, name);
             export(old, leader, name, promotion, exportFile);
         }
         return 0;
+    }
+
+    /** A rebuild's switch or a rollover behind the cut link has sent the later writes to an index that nobody has fenced. */
+    private void requireNoMovedAlias(Connection old, Connection leader, String name)
+            throws IOException, InterruptedException {
+        JsonNode there = old.call("GET", "/_alias");
+        JsonNode aliases = leader.call("GET", "/" + Connection.segment(name) + "/_alias")
+                .path(name)
+                .path("aliases");
+        for (Map.Entry<String, JsonNode> alias : aliases.properties()) {
+            if (alias.getValue().equals(there.path(index).path("aliases").path(alias.getKey()))) continue;
+            for (Map.Entry<String, JsonNode> other : there.properties()) {
+                if (!other.getKey().equals(index)
+                        && other.getValue().path("aliases").has(alias.getKey()))
+                    throw new IOException(
+                            "the old region has moved the alias [" + alias.getKey() + "] to ["
+                                    + other.getKey()
+                                    + "], which is not fenced. Its writes would be missing from the file. "
+                                    + "Stop them, save that index with `sluice export`, and run this again with --this-index-only");
+            }
+        }
     }
 
     private void export(Connection old, Connection leader, String name, JsonNode promotion, ExportFile exportFile)

@@ -391,8 +391,8 @@ public final class Copy {
 
     public NodeStatus.CopyStatus status() {
         CheckpointLoader current = loader;
-        // A fenced index refuses searches, but is as it should be, and its copies must be free to move.
-        long ageMillis = (node.host().isFenced(shard) ? unseen.currentAsOf() : currentAsOf()).ageMillis();
+        // A fenced or paused index refuses searches, but is as it should be, and its copies must be free to move.
+        long ageMillis = (node.host().standsStill(shard) ? unseen.currentAsOf() : currentAsOf()).ageMillis();
         return new NodeStatus.CopyStatus(
                 shard,
                 appliedId(),

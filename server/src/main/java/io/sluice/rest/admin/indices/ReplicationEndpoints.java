@@ -151,6 +151,7 @@ public record ReplicationEndpoints(
                         "complete_until",
                         millis == 0 ? null : Instant.ofEpochMilli(millis).toString())
                 .put("complete_until_millis", millis == 0 ? null : millis)
+                .put("had_followed", promotion.hadFollowed())
                 .put("first_term", Eras.firstTerm(index.requireRegion().era()));
         if (!promotion.snapshot().isEmpty()) answer.put("snapshot", promotion.snapshot());
         ArrayNode shards = answer.putArray("shards");
@@ -205,6 +206,8 @@ public record ReplicationEndpoints(
                 .put("leader_index", region.peer().name())
                 .put("leader_uuid", region.peer().uuid())
                 .put("follower_index", index.name());
+        Region.Promotion own = region.promotion();
+        if (region.role() == Region.Role.FENCED) answer.put("led_by_force", own != null && own.forced());
         if (!region.imports()) return answer;
         long lag = Position.worstLagMillis(shards, index.shards());
         long following = shards.stream().mapToLong(Position::maxSeqNo).sum();
