@@ -22,6 +22,8 @@ final class SearchBodiesTest {
             "{'bool':{'must':[],'must':{}}}",
             "{'terms':{'seller':{'index':'lists','id':'1','path':'sellers'}}}",
             "{'script':{'script':{'id':'cheap'}}}",
+            "{'nested':{'path':'offers','query':{'term':{'offers.size':'M'}},'inner_hits':{}}}",
+            "{'nested':{'path':'offers','query':{'terms':{'size':{'path':'sizes','index':'lists','id':'3'}}}}}",
             "{'hybrid':{'queries':[{'match_all':{}}]}}",
             "{'a':".repeat(99) + "1" + "}".repeat(99),
             "{'a':".repeat(100) + "1" + "}".repeat(100),
