@@ -44,17 +44,37 @@ public final class ThreadFibers implements Fibers {
     @Override
     public boolean waitFor(CompletableFuture<?> future, long millis) {
         if (future.isDone()) return true;
+        giveWayDuring(() -> {
+            try {
+                // Any limit wakes the JDK's timer thread twice, to set it and to cancel it.
+                if (millis == FOREVER) future.get();
+                else future.get(millis, TimeUnit.MILLISECONDS);
+            } catch (ExecutionException | CancellationException | TimeoutException _) {
+                // The caller reads the outcome from the future.
+            }
+        });
+        return future.isDone();
+    }
+
+    /** A wait that times out would make an exception, with the fiber's whole stack. */
+    @Override
+    public void sleep(long millis) {
+        giveWayDuring(() -> Thread.sleep(Math.max(0, millis)));
+    }
+
+    private interface Wait {
+        void run() throws InterruptedException;
+    }
+
+    private void giveWayDuring(Wait wait) {
         turn.unlock();
         try {
-            future.get(millis, TimeUnit.MILLISECONDS);
-        } catch (ExecutionException | CancellationException | TimeoutException _) {
-            // The caller reads the outcome from the future.
+            wait.run();
         } catch (InterruptedException e) {
             throw new IllegalStateException("fibers are never interrupted", e);
         } finally {
             turn.lock();
         }
-        return future.isDone();
     }
 
     @Override

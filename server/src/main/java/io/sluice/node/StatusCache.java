@@ -103,8 +103,9 @@ final class StatusCache {
                     primaries,
                     lists ? load.given(copies, primaries) : current.load(),
                     problems.of(replication));
-            if (tell) tellController.run();
-            fibers.sleep(Math.max(MIN_GAP_MILLIS, tell ? Passes.USUAL.urgentGapMillis(copies.size()) : 0));
+            if (!tell) continue;
+            tellController.run();
+            fibers.sleep(Math.max(MIN_GAP_MILLIS, Passes.USUAL.urgentGapMillis(copies.size())));
         }
     }
 }
