@@ -48,7 +48,8 @@ public record IndexExpression(
                         > MAX_PATTERNS)
             throw SluiceException.illegalArgument(
                     "a request may name its indices with at most " + MAX_PATTERNS + " wildcards and exclusions");
-        parts = parts.isEmpty() || parts.equals(List.of("_all")) ? List.of("*") : List.copyOf(parts);
+        boolean all = parts.isEmpty() || (parts.size() == 1 && parts.getFirst().equals("_all"));
+        parts = all ? List.of("*") : List.copyOf(parts);
     }
 
     public IndexExpression(
@@ -99,7 +100,9 @@ public record IndexExpression(
     /** As {@link #openTargets}, to find each document once. So a wildcard passes over a rebuild's target if it matches the source too, even a closed one. */
     public List<IndexTarget> searchedTargets(Catalog catalog) {
         List<IndexTarget> targets = openTargets(catalog);
-        if (targets.stream().allMatch(target -> Rebuild.sourceFilling(target.index(), catalog) == null)) return targets;
+        boolean beingFilled = false;
+        for (IndexTarget target : targets) beingFilled |= Rebuild.sourceFilling(target.index(), catalog) != null;
+        if (!beingFilled) return targets;
         Set<String> uuids = andClosed().targets(catalog).stream()
                 .map(target -> target.index().uuid())
                 .collect(Collectors.toSet());

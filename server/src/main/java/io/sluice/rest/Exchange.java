@@ -195,7 +195,9 @@ final class Exchange {
         http.handler(chunk -> onChunk(route, incoming, chunk));
         http.exceptionHandler(this::onBrokenBody);
         http.endHandler(_ -> onEnd(route, head, incoming));
-        if (declaredBytes > 0 || http.headers().contains(HttpHeaders.TRANSFER_ENCODING)) watchForStall(incoming);
+        // Most bodies come in the same read as their headers, and need no timer.
+        if (declaredBytes > 0 || http.headers().contains(HttpHeaders.TRANSFER_ENCODING))
+            context.runOnContext(_ -> watchForStall(incoming, 0));
         if (awaitsContinue) http.response().writeContinue();
         awaitsContinue = false;
     }
@@ -221,10 +223,10 @@ final class Exchange {
     }
 
     /** A client that stops before or within its body would otherwise hold its share of the budget for ever. */
-    private void watchForStall(RequestBody incoming) {
-        int sizeBefore = incoming.size();
+    private void watchForStall(RequestBody incoming, int sizeBefore) {
+        if (stage != Stage.READING) return;
         afterReading(Outgoing.PROGRESS_MILLIS, () -> {
-            if (incoming.size() - sizeBefore > Outgoing.LEAST_PROGRESS_BYTES) watchForStall(incoming);
+            if (incoming.size() - sizeBefore > Outgoing.LEAST_PROGRESS_BYTES) watchForStall(incoming, incoming.size());
             else
                 refuse(new SluiceException(
                         408, "timeout_exception", "the request body stalled for " + Outgoing.PROGRESS_MILLIS + " ms"));

@@ -20,9 +20,11 @@ import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.serve.SearchThreads;
 import io.sluice.shard.Freshness;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -151,6 +153,7 @@ public final class Answers {
 
     /** What was found cannot be shown before the work is done. If that outlasts the timeout, every shard counts as too late. */
     private CompletableFuture<Gathered> after(CompletableFuture<?> work, ResolvedSearch search, Gathered found) {
+        if (work.state() == Future.State.SUCCESS) return CompletableFuture.completedFuture(found);
         long waitMillis = Math.max(LEAST_WAIT_MILLIS, search.timeLeft().toMillis());
         return Cancellable.then(
                 work.thenApply(_ -> true).completeOnTimeout(false, waitMillis, TimeUnit.MILLISECONDS),
@@ -191,8 +194,8 @@ public final class Answers {
         if (gathered.aggregations().isEmpty()) return List.of();
         schemas.requireRoom(gathered.sources(), source -> source.shard().index().uuid());
         Catalog known = catalog.current();
-        return schemas.ofEach(gathered.unmappedByIndex().keySet().stream()
-                .map(ref -> indexOf(ref, known))
-                .toList());
+        List<IndexMetadata> indices = new ArrayList<>();
+        for (IndexRef ref : gathered.unmappedByIndex().keySet()) indices.add(indexOf(ref, known));
+        return schemas.ofEach(indices);
     }
 }

@@ -2,10 +2,9 @@ package io.sluice.search.gather;
 
 import io.sluice.error.SluiceException;
 import io.sluice.source.Wildcards;
-import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,16 +43,16 @@ public record Preference(Set<Integer> shards, Kind kind, List<String> nodes, Str
     public static Preference parse(@Nullable String preference) {
         if (preference == null) return DEFAULT;
         if (!preference.startsWith(SHARDS)) return copies(Set.of(), preference);
-        String[] parts = preference.substring(SHARDS.length()).split("\\|", 2);
+        int bar = preference.indexOf('|');
+        String numbers = preference.substring(SHARDS.length(), bar < 0 ? preference.length() : bar);
+        Set<Integer> shards = new HashSet<>();
         try {
-            Set<Integer> shards = Arrays.stream(parts[0].split(",", -1))
-                    .map(number -> Integer.parseUnsignedInt(number.strip()))
-                    .collect(Collectors.toSet());
-            return copies(shards, parts.length == 2 ? parts[1] : "");
+            for (String number : numbers.split(",", -1)) shards.add(Integer.parseUnsignedInt(number.strip()));
         } catch (NumberFormatException e) {
             throw SluiceException.illegalArgument(
-                    "[preference] needs shard numbers after _shards:, but has [" + parts[0] + "]");
+                    "[preference] needs shard numbers after _shards:, but has [" + numbers + "]");
         }
+        return copies(shards, bar < 0 ? "" : preference.substring(bar + 1));
     }
 
     private static Preference copies(Set<Integer> shards, String text) {
