@@ -1,7 +1,7 @@
 package io.sluice.rest;
 
+import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
-import io.sluice.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.OptionalLong;
@@ -33,8 +33,13 @@ final class LoopStalls {
 
     private record Gap(long fromMillis, long caughtUpMillis) {}
 
-    private final Scheduler scheduler;
-    private final Executor loop;
+    /** The loop's own, so that a tick wakes no other thread. */
+    interface Timer {
+        void after(long millis, Runnable onLoop);
+    }
+
+    private final Clock clock;
+    private final Timer timer;
     private final Deque<Standstill> recent = new ArrayDeque<>();
     private final Deque<Gap> gaps = new ArrayDeque<>();
     private final Supplier<OptionalLong> bootClock;
@@ -50,11 +55,11 @@ final class LoopStalls {
     private long stoodMillis;
 
     /** It watches for as long as the loop takes tasks. */
-    LoopStalls(Scheduler scheduler, Executor loop, Supplier<OptionalLong> bootClock) {
+    LoopStalls(Clock clock, Timer timer, Supplier<OptionalLong> bootClock) {
         this.bootClock = bootClock;
-        this.loop = loop;
-        this.scheduler = scheduler;
-        this.runningAt = Moment.now(scheduler);
+        this.timer = timer;
+        this.clock = clock;
+        this.runningAt = Moment.now(clock);
         this.bootLead = bootLead();
         scheduleTick();
     }
@@ -83,12 +88,12 @@ final class LoopStalls {
 
     /** Other threads ask too, which shows nothing of the loop. */
     private synchronized long stoodMillis() {
-        long gap = gapUntil(Moment.now(scheduler));
+        long gap = gapUntil(Moment.now(clock));
         return stoodMillis + (gap > LEAST_MILLIS ? gap : 0);
     }
 
     private synchronized void onRunning() {
-        Moment now = Moment.now(scheduler);
+        Moment now = Moment.now(clock);
         long gap = gapUntil(now);
         if (gap > now.millis() - runningAt.millis()) bootLead = bootLead();
         runningAt = now;
@@ -119,7 +124,7 @@ final class LoopStalls {
     /** Over the monotonic clock. It grows only while the machine is suspended. */
     private OptionalLong bootLead() {
         OptionalLong sinceBoot = bootClock.get();
-        return sinceBoot.isEmpty() ? sinceBoot : OptionalLong.of(sinceBoot.getAsLong() - scheduler.millis());
+        return sinceBoot.isEmpty() ? sinceBoot : OptionalLong.of(sinceBoot.getAsLong() - clock.millis());
     }
 
     /** The loop gets as long to catch up as it was away. */
@@ -161,15 +166,13 @@ final class LoopStalls {
     }
 
     private void scheduleTick() {
-        scheduler.after(nextTickMillis(), () -> {
-            try {
-                loop.execute(() -> {
-                    onTick();
-                    scheduleTick();
-                });
-            } catch (RejectedExecutionException _) {
-                // The loop has ended, and reads no more requests.
-            }
-        });
+        try {
+            timer.after(nextTickMillis(), () -> {
+                onTick();
+                scheduleTick();
+            });
+        } catch (RejectedExecutionException _) {
+            // The loop has ended, and reads no more requests.
+        }
     }
 }

@@ -10,7 +10,7 @@ import io.sluice.memory.MemoryClaim;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.metrics.RequestMetrics;
 import io.sluice.rest.guard.Guard;
-import io.sluice.runtime.Scheduler;
+import io.sluice.runtime.Clock;
 import io.sluice.security.Authenticator;
 import io.sluice.security.FileWatch;
 import io.sluice.security.Role;
@@ -40,6 +40,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -250,7 +251,9 @@ public final class RestServer implements AutoCloseable {
     private Future<?> listen(Context context, HttpServerOptions options, SocketAddress address) {
         Executor loop = task -> context.runOnContext(_ -> task.run());
         LoopBacklog backlog = LoopBacklog.watchThisThread(loop);
-        LoopStalls loopStalls = new LoopStalls(Scheduler.system(), loop, BootClock::millis);
+        ScheduledExecutorService timer = VertxInternals.loopOf(context);
+        LoopStalls loopStalls = new LoopStalls(
+                Clock.SYSTEM, (millis, tick) -> timer.schedule(tick, millis, TimeUnit.MILLISECONDS), BootClock::millis);
         SocketSweeps.Loop swept = services.sweeps().add(task -> Exchange.afterNextPoll(context, task));
         HttpServer server = context.owner()
                 .createHttpServer(options)

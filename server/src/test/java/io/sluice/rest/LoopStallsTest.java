@@ -2,8 +2,7 @@ package io.sluice.rest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.runtime.Scheduler;
-import java.lang.reflect.Proxy;
+import io.sluice.runtime.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -20,14 +19,18 @@ class LoopStallsTest {
     private Runnable tick = () -> {};
 
     private final LoopStalls loopStalls = new LoopStalls(
-            (Scheduler) Proxy.newProxyInstance(
-                    getClass().getClassLoader(), new Class<?>[] {Scheduler.class}, (_, method, arguments) -> {
-                        if (method.getName().equals("millis")) return now;
-                        if (method.getName().equals("wallMillis")) return now + wallAhead;
-                        tick = (Runnable) arguments[1];
-                        return null;
-                    }),
-            task -> loop.execute(task),
+            new Clock() {
+                @Override
+                public long millis() {
+                    return now;
+                }
+
+                @Override
+                public long wallMillis() {
+                    return now + wallAhead;
+                }
+            },
+            (_, task) -> tick = () -> loop.execute(task),
             () -> OptionalLong.of(now + wallAhead - setAhead));
 
     private void runFor(long millis) {
