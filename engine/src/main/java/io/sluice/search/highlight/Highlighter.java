@@ -20,6 +20,7 @@ import io.sluice.search.plan.ShardPlan;
 import io.sluice.search.plan.Technique;
 import io.sluice.search.plan.Techniques;
 import io.sluice.search.request.Highlight;
+import io.sluice.source.SourceFilter;
 import io.sluice.source.SourcePaths;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.Query;
@@ -39,7 +41,6 @@ import org.apache.lucene.search.uhighlight.Passage;
 import org.apache.lucene.search.uhighlight.PassageFormatter;
 import org.apache.lucene.search.uhighlight.UnifiedHighlighter;
 import org.apache.lucene.search.uhighlight.WholeBreakIterator;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code highlight} of each hit of one search in one index. Threads share it. */
@@ -61,6 +62,8 @@ public final class Highlighter {
     /** Nothing claims their memory. */
     private static final int MOST_MARKERS = 16;
 
+    private static final Pattern PLAIN_NAME = Pattern.compile("[\\w-]+");
+
     /** Lucene gives each value that has matches as one passage, and {@link Fragments} does the rest. */
     private static final PassageFormatter UNFORMATTED = new PassageFormatter() {
         @Override
@@ -77,6 +80,9 @@ public final class Highlighter {
     private final Map<String, Optional<TermMarker>> markers = new ConcurrentHashMap<>();
 
     private final Map<String, Target> targets = new LinkedHashMap<>();
+
+    /** Leaves out of a source what has no target, which costs far less than parsing it. */
+    private final SourceFilter.Compiled members;
 
     /** The compiler is given a {@code highlight_query}, or null for the search's own query. */
     public Highlighter(List<Highlight> highlights, Schema schema, Function<@Nullable JsonNode, Query> compiler) {
@@ -101,6 +107,19 @@ public final class Highlighter {
                     RequestWork.claim(BYTES_FOR_A_TARGET);
             }
         }
+        this.members = membersOfTargets().compiled();
+    }
+
+    /** A filter that is not of plain names would parse the source itself. */
+    private SourceFilter membersOfTargets() {
+        if (targets.size() > MOST_MARKERS) return SourceFilter.ALL;
+        List<String> names = targets.values().stream()
+                .flatMap(target -> schema.sourcePaths(target.field()).stream())
+                .map(path -> path.contains(".") ? path.substring(0, path.indexOf('.')) : path)
+                .toList();
+        return names.stream().allMatch(PLAIN_NAME.asMatchPredicate())
+                ? new SourceFilter(true, names, List.of())
+                : SourceFilter.ALL;
     }
 
     /**
@@ -109,7 +128,7 @@ public final class Highlighter {
      */
     public ObjectNode highlight(byte[] visible, byte[] whole, ShardPlan plan, Runnable check, LongConsumer claim)
             throws IOException {
-        JsonNode shown = Json.parse(visible);
+        JsonNode shown = Json.parse(members.apply(visible));
         JsonNode stored = visible.length != whole.length
                         && targets.values().stream()
                                 .anyMatch(target -> target.field().stored())
@@ -177,8 +196,8 @@ public final class Highlighter {
         if (known != null) return known.orElse(null);
         if (markers.size() >= MOST_MARKERS || !target.options().matchedFields().isEmpty()) return null;
         Analyzer analyzer = schema.offsetAnalyzerOf(field);
-        List<BytesRef> terms = luceneOf(target.options(), analyzer, check).plainTerms(field, target.wanted());
-        TermMarker marker = terms == null ? null : TermMarker.of(field, analyzer, terms);
+        var marks = luceneOf(target.options(), analyzer, check).marksOf(field, target.wanted());
+        TermMarker marker = marks == null ? null : TermMarker.of(field, analyzer, marks);
         markers.put(field, Optional.ofNullable(marker));
         return marker;
     }

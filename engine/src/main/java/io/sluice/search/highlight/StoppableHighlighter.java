@@ -2,14 +2,19 @@ package io.sluice.search.highlight;
 
 import io.sluice.query.limit.WatchedPositions;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.uhighlight.LabelledCharArrayMatcher;
 import org.apache.lucene.search.uhighlight.OffsetsEnum;
 import org.apache.lucene.search.uhighlight.PhraseHelper;
@@ -32,17 +37,42 @@ final class StoppableHighlighter extends UnifiedHighlighter {
         this.check = check;
     }
 
-    /** The terms that it would mark in the field, in order. Null if it has patterns, or phrases with words that are marked only there. */
+    /**
+     * What it would mark in a field. Sets of terms have a bit for each one's place.
+     *
+     * @param terms in order
+     * @param onlyInPhrases those that are marked only where one of the phrases is
+     * @param phrases the terms of each that has such a one
+     */
+    record Marks(List<BytesRef> terms, long onlyInPhrases, List<Long> phrases) {}
+
+    /** Null if it has patterns, or phrases that are more than a row of terms and have words that are marked only there. */
     @Nullable
-    List<BytesRef> plainTerms(String field, Query query) {
+    Marks marksOf(String field, Query query) {
         UHComponents parts = getHighlightComponents(field, query, extractTerms(query));
         PhraseHelper phrases = parts.phraseHelper();
-        boolean plain = parts.automata().length == 0
-                && !phrases.willRewrite()
-                && (!phrases.hasPositionSensitivity()
-                        || (!hasSpans(query)
-                                && Arrays.equals(phrases.getAllPositionInsensitiveTerms(), parts.terms())));
-        return plain ? List.of(parts.terms()) : null;
+        if (parts.automata().length > 0 || phrases.willRewrite()) return null;
+        List<BytesRef> terms = List.of(parts.terms());
+        if (!phrases.hasPositionSensitivity()) return new Marks(terms, 0, List.of());
+        if (hasSpans(query)) return null;
+        BytesRef[] anywhere = phrases.getAllPositionInsensitiveTerms();
+        if (Arrays.equals(anywhere, parts.terms())) return new Marks(terms, 0, List.of());
+        if (terms.size() >= Long.SIZE) return null;
+        long onlyInPhrases = ((1L << terms.size()) - 1) & ~setOf(Stream.of(anywhere), terms);
+        List<Long> rows = new ArrayList<>();
+        for (Query part : (DisjunctionMaxQuery) query) {
+            if (part instanceof TermQuery) continue;
+            if (!(part instanceof PhraseQuery phrase)) return null;
+            long row = setOf(Stream.of(phrase.getTerms()).map(Term::bytes), terms);
+            if ((row & onlyInPhrases) != 0) rows.add(row);
+        }
+        return new Marks(terms, onlyInPhrases, rows);
+    }
+
+    private static long setOf(Stream<BytesRef> some, List<BytesRef> terms) {
+        return some.mapToInt(term -> Collections.binarySearch(terms, term))
+                .mapToLong(place -> place < 0 ? 0 : 1L << place)
+                .reduce(0, (one, other) -> one | other);
     }
 
     /** They may hide patterns. */

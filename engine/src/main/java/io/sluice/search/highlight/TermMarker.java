@@ -3,6 +3,7 @@ package io.sluice.search.highlight;
 import io.sluice.index.document.ListedTokens;
 import io.sluice.index.document.TokenList;
 import io.sluice.mapping.analysis.AnalysisMeter;
+import io.sluice.search.highlight.StoppableHighlighter.Marks;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.ArrayList;
@@ -37,16 +38,18 @@ final class TermMarker {
 
     private final String field;
     private final Analyzer analyzer;
+    private final Marks marks;
     private final List<BytesRef> terms;
     private final CharArrayMap<Integer> numbers;
 
     /** A bit for each term's length and first character, which spares most tokens the map. */
     private final long shapes;
 
-    private TermMarker(String field, Analyzer analyzer, List<BytesRef> terms) {
+    private TermMarker(String field, Analyzer analyzer, Marks marks) {
         this.field = field;
         this.analyzer = analyzer;
-        this.terms = terms;
+        this.marks = marks;
+        this.terms = marks.terms();
         this.numbers = new CharArrayMap<>(terms.size(), false);
         long all = 0;
         for (int i = 0; i < terms.size(); i++) {
@@ -57,10 +60,10 @@ final class TermMarker {
         this.shapes = all;
     }
 
-    /** The terms are in order. Null if Lucene would overlook one for its length. */
-    static @Nullable TermMarker of(String field, Analyzer analyzer, List<BytesRef> terms) {
-        boolean plain = terms.stream().allMatch(term -> term.length < Automata.MAX_STRING_UNION_TERM_LENGTH);
-        return plain ? new TermMarker(field, analyzer, terms) : null;
+    /** Null if Lucene would overlook a term for its length. */
+    static @Nullable TermMarker of(String field, Analyzer analyzer, Marks marks) {
+        boolean plain = marks.terms().stream().allMatch(term -> term.length < Automata.MAX_STRING_UNION_TERM_LENGTH);
+        return plain ? new TermMarker(field, analyzer, marks) : null;
     }
 
     private static long shapeOf(int length, int first) {
@@ -75,7 +78,19 @@ final class TermMarker {
             if (to < 0) to = text.length();
             if (!search.in(text.substring(from, to), from)) return null;
         }
+        if (mayHaveAPhrase(search.matches)) return null;
+        search.matches.removeIf(match -> ((marks.onlyInPhrases() >>> match.term) & 1) != 0);
         return passagesOf(search.matches);
+    }
+
+    /** Few texts have all the words of a synonym, and only Lucene tells whether those are in a row. */
+    private boolean mayHaveAPhrase(List<Match> matches) {
+        long present = 0;
+        for (Match match : matches) present |= 1L << match.term;
+        for (long phrase : marks.phrases()) {
+            if ((phrase & ~present) == 0) return true;
+        }
+        return false;
     }
 
     private final class Search {
