@@ -50,6 +50,13 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
 
     private record Find(Completion completion, long score, int doc) {}
 
+    private record Option(Proposal bare, SuggestShard shard, int doc) {
+        Proposal withHit() throws IOException {
+            return new Proposal(
+                    bare.text(), bare.score(), 0, null, null, shard.hits().render(doc, bare.score()));
+        }
+    }
+
     @Override
     public Comparator<Proposal> order() {
         return Comparator.comparingDouble(Proposal::score).reversed().thenComparing(Proposal::text);
@@ -62,15 +69,51 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
 
     @Override
     public List<Suggestion> suggest(Basics basics, SuggestShard shard) throws IOException {
+        return suggest(basics, List.of(shard)).getFirst();
+    }
+
+    /** Each shard must match the weakest option of those before it, and only the best of all have their documents read. */
+    @Override
+    public List<List<Suggestion>> suggest(Basics basics, List<SuggestShard> shards) throws IOException {
+        if (shards.isEmpty()) return List.of();
+        Map<List<BytesRef>, FuzzyPrefix> prefixes = new HashMap<>(2);
+        List<Option> best = new ArrayList<>();
+        for (SuggestShard shard : shards) {
+            // Scores are compared as floats.
+            long floor = best.size() < basics.size()
+                    ? 0
+                    : (long) Math.nextDown(best.getLast().bare().score());
+            for (Find find : find(basics, shard, floor, prefixes)) {
+                var bare = new Proposal(find.completion().text(), (float) find.score(), 0, null, null, null);
+                best.add(new Option(bare, shard, find.doc()));
+            }
+            best.sort(Comparator.comparing(Option::bare, order()));
+            Set<Object> shown = new HashSet<>();
+            best.removeIf(option -> shown.size() == basics.size() || !shown.add(identityOf(option.bare())));
+        }
+        List<Proposal> options = new ArrayList<>();
+        for (Option option : best) options.add(option.withHit());
+        var suggestion = new Suggestion(basics.text(), 0, basics.text().length(), Double.NEGATIVE_INFINITY, options);
+        shards.getFirst().checkCancelled().accept(suggestion.memoryBytes());
+        return List.of(List.of(suggestion));
+    }
+
+    /** @param prefixes those that earlier shards have made, by their forms */
+    private List<Find> find(Basics basics, SuggestShard shard, long floor, Map<List<BytesRef>, FuzzyPrefix> prefixes)
+            throws IOException {
         if (!(shard.schema().field(basics.field()) instanceof MappedCompletion field))
             throw SluiceException.illegalArgument("Field [" + basics.field() + "] is not a completion suggest field");
         if (basics.analyzer() != null || !shard.schema().levelOf(field.name()).isEmpty())
             throw SluiceException.illegalArgument(
                     "[completion] does not support [analyzer], or a field of a [nested] object");
         List<BytesRef> forms = field.formsOfPrefix(basics.text(), AnalysisMeter.forTexts(shard.checkCancelled()));
-        FuzzyPrefix near = fuzzy == null || forms.isEmpty() ? null : new FuzzyPrefix(forms, fuzzy);
-        if (near != null) shard.checkCancelled().accept(near.beginnings.ramBytesUsed());
-        var best = new Best(basics.size(), distinct, shard.checkCancelled());
+        FuzzyPrefix near = prefixes.get(forms);
+        if (near == null && fuzzy != null && !forms.isEmpty()) {
+            near = new FuzzyPrefix(forms, fuzzy);
+            shard.checkCancelled().accept(near.beginnings.ramBytesUsed());
+            prefixes.put(forms, near);
+        }
+        var best = new Best(basics.size(), floor, distinct, shard.checkCancelled());
         do {
             var queue = new CompletionQueue(shard.checkCancelled());
             List<LeafReaderContext> inFiles = new ArrayList<>();
@@ -87,15 +130,7 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
                 else for (BytesRef prefix : forms) best.search(terms.iterator(), prefix, segment);
             }
         } while (!best.settle());
-        List<Proposal> options = new ArrayList<>();
-        for (Find find : best.settled) {
-            float score = (float) find.score();
-            options.add(new Proposal(
-                    find.completion().text(), score, 0, null, null, shard.hits().render(find.doc(), score)));
-        }
-        var suggestion = new Suggestion(basics.text(), 0, basics.text().length(), Double.NEGATIVE_INFINITY, options);
-        shard.checkCancelled().accept(suggestion.memoryBytes());
-        return List.of(suggestion);
+        return best.settled;
     }
 
     /** The best so far, with at most one for each document, and for each text if those are distinct. */
@@ -105,10 +140,13 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
         private final Set<Integer> settledDocs = new HashSet<>();
         private final Set<String> settledTexts = new HashSet<>();
         private int size;
+        private final long floor;
         private final boolean distinct;
         private final LongConsumer checkCancelled;
 
-        Best(int size, boolean distinct, LongConsumer checkCancelled) {
+        /** @param floor no lower score is of interest, though some may be found */
+        Best(int size, long floor, boolean distinct, LongConsumer checkCancelled) {
+            this.floor = floor;
             this.size = size;
             this.distinct = distinct;
             this.checkCancelled = checkCancelled;
@@ -130,7 +168,7 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
         }
 
         private long leastScore() {
-            return kept.size() < size ? 0 : kept.last().score();
+            return kept.size() < size ? floor : Math.max(floor, kept.last().score());
         }
 
         /** It reads from the files only the texts and documents of the forms that may be shown. */
@@ -153,9 +191,10 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
         }
 
         private boolean isTooWeak(long score, BytesRef form) {
-            if (kept.size() < size || score > leastScore()) return false;
-            return score < leastScore()
-                    || form.compareTo(kept.last().completion().form()) > 0;
+            if (score < leastScore()) return true;
+            return kept.size() == size
+                    && score == kept.last().score()
+                    && form.compareTo(kept.last().completion().form()) > 0;
         }
 
         void search(TermsEnum terms, BytesRef prefix, LeafReaderContext segment) throws IOException {

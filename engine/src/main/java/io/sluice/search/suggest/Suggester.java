@@ -2,6 +2,7 @@ package io.sluice.search.suggest;
 
 import io.sluice.json.JsonOptions;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,13 @@ interface Suggester {
     }
 
     List<Suggestion> suggest(Basics basics, SuggestShard shard) throws IOException;
+
+    /** What each of one node's shards proposes. Options that cannot be shown may be left out. */
+    default List<List<Suggestion>> suggest(Basics basics, List<SuggestShard> shards) throws IOException {
+        List<List<Suggestion>> found = new ArrayList<>();
+        for (SuggestShard shard : shards) found.add(suggest(basics, shard));
+        return found;
+    }
 
     /** Equal for the options of several shards that are shown as one. */
     default Object identityOf(Suggestion.Proposal option) {

@@ -76,8 +76,7 @@ public final class Suggesters {
     /** Writes what one node's shards propose. */
     public void write(List<SuggestShard> shards, Encoder out) throws IOException {
         for (Named member : members) {
-            List<List<Suggestion>> found = new ArrayList<>();
-            for (SuggestShard shard : shards) found.add(member.suggester().suggest(member.basics(), shard));
+            List<List<Suggestion>> found = member.suggester().suggest(member.basics(), shards);
             out.optional(
                     found.isEmpty() ? null : Suggestion.merge(found, member.suggester()),
                     (merged, to) -> to.list(merged, Suggestion::writeTo));
