@@ -30,13 +30,19 @@ public final class TermList implements Accountable {
     /** They are sorted as numbers by the bytes after those that all share, and only the ties are compared. */
     public static TermList ofDistinct(List<BytesRef> terms) {
         int shared = terms.isEmpty() ? 0 : terms.getFirst().length;
-        for (BytesRef term : terms) shared = sharedBy(terms.getFirst(), term, shared);
+        int bytes = 0;
+        for (BytesRef term : terms) {
+            shared = sharedBy(terms.getFirst(), term, shared);
+            bytes += term.length;
+        }
         long places = Long.highestOneBit(terms.size()) * 2 - 1;
         long[] keys = new long[terms.size()];
         for (int i = 0; i < keys.length; i++) keys[i] = (numberAt(terms.get(i), shared) & ~places) | i;
         Arrays.sort(keys);
         BytesRef[] sorted = new BytesRef[keys.length];
         Builder distinct = new Builder();
+        distinct.text.grow(bytes);
+        distinct.starts.grow(keys.length + 1);
         for (int from = 0, to; from < keys.length; from = to) {
             for (to = from; to < keys.length && (keys[to] & ~places) == (keys[from] & ~places); to++)
                 sorted[to] = terms.get((int) (keys[to] & places));

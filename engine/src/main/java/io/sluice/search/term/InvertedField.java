@@ -26,6 +26,9 @@ final class InvertedField implements Accountable {
     /** A longer text has far more postings than its prefixes will ever read, unless the segment is tiny. */
     private static final int MOST_POSTINGS_A_DOC = 24;
 
+    /** Seeking one of its terms in a list costs as much as asking its filter about so many. */
+    private static final int PROBES_A_SEARCH = 24;
+
     private static final int FEW_POSTINGS = 1 << 18;
 
     static final TermStructure<InvertedField> STRUCTURE = new TermStructure<>() {
@@ -93,8 +96,28 @@ final class InvertedField implements Accountable {
         return slot + 1 == table.length ? 0 : slot + 1;
     }
 
-    /** Adds the documents of the list's terms. Each step is a loop of its own, so that its waits for memory overlap. */
+    /** Adds the documents of the list's terms. */
     void addDocsOf(TermListQuery list, DocIdSetBuilder found) {
+        if ((long) terms.size() * PROBES_A_SEARCH < list.terms().size()) addOwnAmong(list.terms(), found);
+        else addListed(list, found);
+    }
+
+    private void addOwnAmong(TermList wanted, DocIdSetBuilder found) {
+        BytesRef own = new BytesRef();
+        for (int place = 0, from = 0; place < terms.size(); place++) {
+            int at = wanted.find(terms.term(place, own), from);
+            if (at >= 0) addDocsAt(place, found);
+            from = at < 0 ? ~at : at + 1;
+        }
+    }
+
+    private void addDocsAt(int place, DocIdSetBuilder found) {
+        IntsRef postings = docsOf(place, place + 1);
+        found.grow(postings.length).add(postings);
+    }
+
+    /** Each step is a loop of its own, so that its waits for memory overlap. */
+    private void addListed(TermListQuery list, DocIdSetBuilder found) {
         int[] likely = new int[AT_ONCE];
         int[] guesses = new int[AT_ONCE];
         BytesRef own = new BytesRef();
@@ -111,9 +134,7 @@ final class InvertedField implements Accountable {
                 if (guesses[i] >= 0 && !terms.term(guesses[i], own).bytesEquals(wanted)) guesses[i] = find(wanted, own);
             }
             for (int i = 0; i < count; i++) {
-                if (guesses[i] < 0) continue;
-                IntsRef postings = docsOf(guesses[i], guesses[i] + 1);
-                found.grow(postings.length).add(postings);
+                if (guesses[i] >= 0) addDocsAt(guesses[i], found);
             }
         }
     }
