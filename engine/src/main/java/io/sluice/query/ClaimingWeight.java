@@ -3,6 +3,7 @@ package io.sluice.query;
 import com.sun.management.ThreadMXBean;
 import io.sluice.query.clause.FilterClause;
 import io.sluice.query.clause.FurtherReading;
+import io.sluice.query.clause.Spellings;
 import io.sluice.query.limit.OpenClauses;
 import io.sluice.query.score.FunctionScoreQuery;
 import java.io.IOException;
@@ -77,6 +78,7 @@ final class ClaimingWeight extends FilterWeight {
                     ConstantScoreQuery _,
                     FilterClause _,
                     FurtherReading _,
+                    Spellings _,
                     FunctionScoreQuery _ -> false;
             case BoostQuery boosted -> mayTakeMuch(boosted.getQuery());
             default -> true;

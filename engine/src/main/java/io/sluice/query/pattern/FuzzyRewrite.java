@@ -3,6 +3,7 @@ package io.sluice.query.pattern;
 import io.sluice.query.clause.BlendedTerm;
 import io.sluice.query.clause.KnownTerms;
 import io.sluice.query.clause.Queries;
+import io.sluice.query.clause.Spellings;
 import io.sluice.query.limit.RequestWork;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -47,7 +48,7 @@ final class FuzzyRewrite extends MultiTermQuery.RewriteMethod {
                         .rewrite(searcher));
         // Only a text with very many fuzzy words gets this far.
         if (known.size() >= IndexSearcher.getMaxClauseCount()) {
-            int found = expanded instanceof BooleanQuery any ? any.clauses().size() : 1;
+            int found = expanded instanceof Spellings any ? any.terms().size() : 1;
             RequestWork.claim(
                     TERM_BYTES * found * (1 + searcher.getLeafContexts().size()));
         }
@@ -69,13 +70,13 @@ final class FuzzyRewrite extends MultiTermQuery.RewriteMethod {
             states.accumulateStatistics(docFreq - states.docFreq(), totalFreq - states.totalTermFreq());
             terms.add(Queries.boost(new BlendedTerm(one.term(), states), one.boost()));
         }
-        return Queries.any(terms);
+        return Spellings.of(terms);
     }
 
     private static Query distinct(Query query) {
         return switch (query) {
             case BooleanQuery any ->
-                Queries.any(any.clauses().stream()
+                Spellings.of(any.clauses().stream()
                         .map(BooleanClause::query)
                         .map(FuzzyRewrite::distinct)
                         .toList());

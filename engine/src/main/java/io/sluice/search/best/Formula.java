@@ -1,5 +1,6 @@
 package io.sluice.search.best;
 
+import io.sluice.query.clause.Spellings;
 import io.sluice.search.term.ShardTerm;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -122,6 +123,7 @@ record Formula(List<Word> words, Node root) {
         if (query instanceof BoostQuery boosted) return parse(boosted.getQuery(), boosted.getBoost() * boost, words);
         if (query instanceof DisjunctionMaxQuery best)
             return new Best(parseAll(best.getDisjuncts(), boost, words), best.getTieBreakerMultiplier());
+        if (query instanceof Spellings word) return new Sum(parseAll(word.terms(), boost, words), 1);
         if (query instanceof BooleanQuery bool && isSum(bool)) return parseSum(bool, boost, words);
         words.add(new Word(query, boost));
         return new One(words.size() - 1);
@@ -152,7 +154,6 @@ record Formula(List<Word> words, Node root) {
     /** Room for one node's arithmetic, and inside it for that of its parts. */
     static final class Sheet {
         private double[] sums = {};
-        private int[] counts = {};
         private float[] result = {};
         private @Nullable Sheet inner;
 
@@ -164,12 +165,17 @@ record Formula(List<Word> words, Node root) {
             return scores == nothing;
         }
 
+        private float[] allAbsent(int size) {
+            if (nothing != null) return nothing;
+            Arrays.fill(result, 0, size, ABSENT);
+            return result;
+        }
+
         /** Returns the sheet for the parts. */
         private Sheet reserve(int size) {
             if (result.length < size) {
                 int room = Math.max(size, 4 * result.length);
                 sums = new double[room];
-                counts = new int[room];
                 result = new float[room];
             }
             if (inner == null) inner = new Sheet();
@@ -223,39 +229,16 @@ record Formula(List<Word> words, Node root) {
         public float[] score(float[][] words, int size, Sheet sheet) {
             if (parts.size() == 1 && least == 1) return parts.getFirst().score(words, size, sheet);
             Sheet inner = sheet.reserve(size);
-            double[] sums = sheet.sums;
-            int[] matching = sheet.counts;
+            float[] result = sheet.result;
             int present = 0;
             for (Node part : parts) {
                 float[] scores = part.score(words, size, inner);
-                if (!sheet.isNothing(scores)) add(scores, size, present++ == 0, sums, matching);
+                if (!sheet.isNothing(scores)) ScoreLanes.add(scores, size, present++ == 0, sheet.sums, result);
                 else if (least == parts.size()) return scores;
             }
-            if (present == 0) Arrays.fill(matching, 0, size, 0);
-            if (present < least && sheet.nothing != null) return sheet.nothing;
-            float[] result = sheet.result;
-            for (int i = 0; i < size; i++) result[i] = (float) sums[i];
-            for (int i = 0; i < size; i++) result[i] = absentIf((matching[i] - least) >> 31, result[i]);
+            if (present < least) return sheet.allAbsent(size);
+            ScoreLanes.round(sheet.sums, size, least, result);
             return result;
-        }
-
-        /** Each loop by itself, and with no branch, is one that the compiler turns into vector instructions. */
-        private static void add(float[] scores, int size, boolean first, double[] sums, int[] matching) {
-            if (first) {
-                Arrays.fill(sums, 0, size, 0);
-                Arrays.fill(matching, 0, size, 0);
-            }
-            for (int i = 0; i < size; i++) sums[i] += Math.max(0, scores[i]);
-            for (int i = 0; i < size; i++) {
-                int differing = Float.floatToRawIntBits(scores[i]) ^ Float.floatToRawIntBits(ABSENT);
-                matching[i] += (differing | -differing) >>> 31;
-            }
-        }
-
-        /** The condition is all ones or zero. Which documents have a word cannot be predicted. */
-        private static float absentIf(int condition, float score) {
-            return Float.intBitsToFloat(
-                    (Float.floatToRawIntBits(score) & ~condition) | (Float.floatToRawIntBits(ABSENT) & condition));
         }
     }
 
@@ -264,22 +247,15 @@ record Formula(List<Word> words, Node root) {
         public float[] score(float[][] words, int size, Sheet sheet) {
             Sheet inner = sheet.reserve(size);
             float[] best = sheet.result;
-            double[] others = sheet.sums;
             int present = 0;
             for (Node part : parts) {
                 float[] scores = part.score(words, size, inner);
                 if (sheet.isNothing(scores)) continue;
-                if (++present == 1) {
-                    System.arraycopy(scores, 0, best, 0, size);
-                    continue;
-                }
-                if (present == 2) Arrays.fill(others, 0, size, 0);
-                for (int i = 0; i < size; i++) others[i] += Math.max(0, Math.min(best[i], scores[i]));
-                for (int i = 0; i < size; i++) best[i] = Math.max(best[i], scores[i]);
+                if (++present == 1) System.arraycopy(scores, 0, best, 0, size);
+                else ScoreLanes.compete(scores, size, present == 2, best, sheet.sums);
             }
-            if (present == 0 && sheet.nothing != null) return sheet.nothing;
-            if (present == 0) Arrays.fill(best, 0, size, ABSENT);
-            if (present > 1) for (int i = 0; i < size; i++) best[i] = (float) (best[i] + others[i] * shareOfOthers);
+            if (present == 0) return sheet.allAbsent(size);
+            if (present > 1) ScoreLanes.addShare(sheet.sums, size, shareOfOthers, best);
             return best;
         }
     }
@@ -291,7 +267,7 @@ record Formula(List<Word> words, Node root) {
             float[] result = sheet.result;
             System.arraycopy(required.score(words, size, inner), 0, result, 0, size);
             float[] extra = optional.score(words, size, inner);
-            for (int i = 0; i < size; i++) result[i] = result[i] == ABSENT ? ABSENT : result[i] + Math.max(0, extra[i]);
+            if (!sheet.isNothing(extra)) ScoreLanes.addBonus(extra, size, result);
             return result;
         }
 

@@ -2,6 +2,7 @@ package io.sluice.search.best;
 
 import io.sluice.query.clause.CrossFieldsQuery;
 import io.sluice.query.clause.FurtherReading;
+import io.sluice.query.clause.Spellings;
 import io.sluice.query.score.FunctionScoreQuery;
 import io.sluice.query.score.Scoring;
 import io.sluice.search.kept.Signature;
@@ -33,6 +34,7 @@ public final class ScoreDrift {
         TERM,
         PHRASE,
         SYNONYMS,
+        SPELLINGS,
         BOOST,
         BEST,
         BOOL,
@@ -80,6 +82,7 @@ public final class ScoreDrift {
                 name(Kind.SYNONYMS).query(synonyms);
                 for (Term term : synonyms.getTerms()) addWord(new TermQuery(term), shard);
             }
+            case Spellings word -> addSpellings(word, shard);
             case BoostQuery boosted -> {
                 name(Kind.BOOST).number(Float.floatToIntBits(boosted.getBoost()));
                 add(boosted.getQuery(), shard);
@@ -106,6 +109,19 @@ public final class ScoreDrift {
         }
     }
 
+    /** All are scored by the same statistics, so the first one's scale serves for the rest. */
+    private void addSpellings(Spellings word, Conditions shard) throws IOException {
+        name(Kind.SPELLINGS).number(word.terms().size());
+        boolean scaled = false;
+        for (Query spelling : word.terms()) {
+            name.number(Float.floatToIntBits(spelling instanceof BoostQuery boosted ? boosted.getBoost() : 1));
+            Query plain = spelling instanceof BoostQuery boosted ? boosted.getQuery() : spelling;
+            if (scaled && plain instanceof TermQuery term) nameWord(term);
+            else add(plain, shard);
+            scaled |= plain instanceof TermQuery;
+        }
+    }
+
     private void addFunctions(FunctionScoreQuery rescored, Conditions shard) throws IOException {
         Scoring scoring = rescored.scoring();
         if (!(scoring.maxFactor() >= 0)) name.fleeting();
@@ -126,9 +142,13 @@ public final class ScoreDrift {
         name(Kind.CONSTANT).condition(shard.of(query), shard.searcher().getLeafContexts());
     }
 
-    private void addWord(TermQuery query, Conditions shard) throws IOException {
+    private void nameWord(TermQuery query) {
         name(Kind.TERM).term(query.getTerm());
         if (!ShardTerm.isNeverAmended(query.getTerm())) name.fleeting();
+    }
+
+    private void addWord(TermQuery query, Conditions shard) throws IOException {
+        nameWord(query);
         TermWord word = new TermWord(query, 1, shard.searcher().getSimilarity(), shard.termStates());
         TopHitsCache.Scale scale = word.docFreq() == 0 ? new TopHitsCache.Scale(0, 0) : word.scale();
         scales.add(scale.most(), scale.meanLength());

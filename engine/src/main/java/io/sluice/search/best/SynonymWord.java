@@ -2,6 +2,7 @@ package io.sluice.search.best;
 
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
+import io.sluice.search.term.HeldImpacts;
 import io.sluice.search.term.ShardTerm;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
-/** Terms that score as one, by the sum of their frequencies. Most documents have just one of them, and its impacts give their scores. */
+/** Terms that score as one, by the sum of their frequencies. Those come from their impacts, once these are in memory. */
 final class SynonymWord implements ListedWord {
     private static final int MOST_TERMS = 16;
 
@@ -89,61 +90,61 @@ final class SynonymWord implements ListedWord {
         private final List<TermWord> present;
         private final LeafReaderContext segment;
         private final PostingsBatch postingsBatch;
-        private final List<ShardWord.Cursor> alone = new ArrayList<>();
         private final @Nullable PostingsEnum[] files;
-        private final TermWord.Scores together;
-        private float[] own = {};
-
-        /** For each document, a bit for each term that it has. */
-        private int[] terms = {};
+        private final TermWord.Scores byNormsInFile;
+        private float[] freqs = {};
+        private long[] norms = {};
 
         Several(List<TermWord> present, LeafReaderContext segment, PostingsBatch postingsBatch) {
             this.present = present;
             this.segment = segment;
             this.postingsBatch = postingsBatch;
             this.files = new PostingsEnum[present.size()];
-            this.together = present.getFirst().new Scores(segment, postingsBatch);
-            for (TermWord member : present) alone.add(member.open(segment, postingsBatch));
+            this.byNormsInFile = present.getFirst().new Scores(segment, postingsBatch);
         }
 
         @Override
         public void score(int[] docs, int size, float[] scores) throws IOException {
-            own = ArrayUtil.grow(own, size);
-            terms = ArrayUtil.growNoCopy(terms, size);
-            Arrays.fill(terms, 0, size, 0);
-            Arrays.fill(scores, 0, size, Formula.ABSENT);
-            for (int member = 0; member < alone.size(); member++) {
-                alone.get(member).score(docs, size, own);
-                for (int i = 0; i < size; i++) {
-                    if (own[i] == Formula.ABSENT) continue;
-                    scores[i] = own[i];
-                    terms[i] |= 1 << member;
-                }
+            freqs = ArrayUtil.grow(freqs, size);
+            norms = ArrayUtil.growNoCopy(norms, size);
+            Arrays.fill(freqs, 0, size, 0);
+            boolean lacksNorms = false;
+            for (int member = 0; member < files.length; member++) {
+                HeldImpacts held = present.get(member).held(segment, size);
+                if (held != null) held.addFrequencies(docs, size, freqs, norms);
+                else lacksNorms |= addFromFile(member, docs, size);
             }
-            DocAndFloatFeatureBuffer shared = postingsBatch.postings;
-            shared.growNoCopy(size);
-            int count = 0;
-            for (int i = 0; i < size; i++) {
-                if (Integer.bitCount(terms[i]) < 2) continue;
-                shared.docs[count] = docs[i];
-                shared.features[count++] = frequency(docs[i], terms[i]);
+            if (lacksNorms) {
+                byNormsInFile.spread(listPostings(docs, size), docs, size, scores);
+                return;
             }
-            together.score(count);
-            for (int i = 0, next = 0; next < count; i++) {
-                if (docs[i] == shared.docs[next]) scores[i] = shared.features[next++];
-            }
+            present.getFirst().bulkScoring().score(size, freqs, norms, scores);
+            ScoreLanes.keepWhereCounted(freqs, size, scores);
         }
 
-        private float frequency(int doc, int members) throws IOException {
-            float sum = 0;
-            for (int rest = members; rest != 0; rest &= rest - 1) {
-                int member = Integer.numberOfTrailingZeros(rest);
-                PostingsEnum file = files[member];
-                if (file == null) files[member] = file = present.get(member).withFrequencies(segment);
-                file.advance(doc);
-                sum += file.freq();
+        /** Returns whether any of them has the term. */
+        private boolean addFromFile(int member, int[] docs, int size) throws IOException {
+            PostingsEnum file = files[member];
+            if (file == null) files[member] = file = present.get(member).withFrequencies(segment);
+            boolean any = false;
+            for (int i = 0; i < size && file.docID() <= docs[size - 1]; i++) {
+                if ((file.docID() < docs[i] ? file.advance(docs[i]) : file.docID()) != docs[i]) continue;
+                freqs[i] += file.freq();
+                any = true;
             }
-            return sum;
+            return any;
+        }
+
+        private int listPostings(int[] docs, int size) {
+            DocAndFloatFeatureBuffer postings = postingsBatch.postings;
+            postings.growNoCopy(size);
+            int count = 0;
+            for (int i = 0; i < size; i++) {
+                if (freqs[i] == 0) continue;
+                postings.docs[count] = docs[i];
+                postings.features[count++] = freqs[i];
+            }
+            return count;
         }
     }
 }

@@ -154,7 +154,7 @@ final class TermWord implements ShardWord, ListedWord {
                     Arrays.fill(scores, 0, size, Formula.ABSENT);
                     return;
                 }
-                HeldImpacts held = inMemory ? null : term.impacts(segment, (long) POSTINGS_A_SCORE * size);
+                HeldImpacts held = inMemory ? null : held(segment, size);
                 if (held != null) source = inMemory(held);
                 inMemory |= held != null;
                 if (source == null) source = inFile(segment, postingsBatch);
@@ -163,9 +163,19 @@ final class TermWord implements ShardWord, ListedWord {
         };
     }
 
-    private Cursor inMemory(HeldImpacts held) throws IOException {
+    /** Null if so many documents must be scored from the file. */
+    @Nullable
+    HeldImpacts held(LeafReaderContext segment, int docs) throws IOException {
+        return term.impacts(segment, (long) POSTINGS_A_SCORE * docs);
+    }
+
+    BulkSimScorer bulkScoring() throws IOException {
         if (bulk == null) bulk = scoring().asBulkSimScorer();
-        BulkSimScorer scorer = bulk;
+        return bulk;
+    }
+
+    private Cursor inMemory(HeldImpacts held) throws IOException {
+        BulkSimScorer scorer = bulkScoring();
         return (docs, size, scores) -> held.score(scorer, docs, size, scores, Formula.ABSENT);
     }
 

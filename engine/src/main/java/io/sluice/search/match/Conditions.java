@@ -5,6 +5,7 @@ import io.sluice.query.clause.CombinedWordQuery;
 import io.sluice.query.clause.CrossFieldsQuery;
 import io.sluice.query.clause.FilterClause;
 import io.sluice.query.clause.FurtherReading;
+import io.sluice.query.clause.Spellings;
 import io.sluice.query.nested.NestedQuery;
 import io.sluice.query.score.FunctionScoreQuery;
 import io.sluice.query.script.ScriptQuery;
@@ -171,6 +172,7 @@ public final class Conditions {
                 yield set != null ? new Condition.HasAny(set) : whole(searcher.rewrite(many));
             }
             case PhraseQuery phrase when phrase.getTerms().length > 1 -> phrase(phrase);
+            case Spellings word -> any(word.terms());
             case DisjunctionMaxQuery best -> any(best.getDisjuncts());
             case BooleanQuery bool when bool.getMinimumNumberShouldMatch() <= 1 -> all(bool);
             case BooleanQuery bool

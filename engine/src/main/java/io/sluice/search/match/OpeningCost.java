@@ -4,6 +4,7 @@ import io.sluice.query.DistanceQuery;
 import io.sluice.query.clause.CombinedWordQuery;
 import io.sluice.query.clause.FilterClause;
 import io.sluice.query.clause.FurtherReading;
+import io.sluice.query.clause.Spellings;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
@@ -38,7 +39,7 @@ public final class OpeningCost {
     public static boolean isLow(Query query) {
         return switch (query) {
             case TermQuery _, SynonymQuery _, PhraseQuery _, IndexOrDocValuesQuery _, FieldExistsQuery _ -> true;
-            case MatchAllDocsQuery _, MatchNoDocsQuery _, DistanceQuery _, CombinedWordQuery _ -> true;
+            case MatchAllDocsQuery _, MatchNoDocsQuery _, DistanceQuery _, CombinedWordQuery _, Spellings _ -> true;
             case TermInSetQuery set -> set.getTermsCount() <= MAX_TERMS_OF_A_SET;
             case ConstantScoreQuery constant -> isLow(constant.getQuery());
             case FilterClause filter -> isLow(filter.query());

@@ -37,6 +37,9 @@ final class FuzzyTerms {
     private final FuzzyWord word;
     private final Map<BytesRef, Found> found = new HashMap<>();
 
+    /** The segments that were not asked about the largest's words. */
+    private final BitSet spared = new BitSet();
+
     private FuzzyTerms(FuzzyQuery query) {
         this.query = query;
         this.word = new FuzzyWord(query);
@@ -90,8 +93,9 @@ final class FuzzyTerms {
             vocabulary = slot.after(TERMS_AN_AUTOMATON + terms.size() / TERMS_A_TERM_READ, segment.reader());
         }
         if (vocabulary == null || !complete) return false;
-        if (searchedApart != null) vocabulary = slot.beyond(vocabulary, searchedApart);
-        vocabulary.findNeighbours(
+        Vocabulary asked = searchedApart == null ? vocabulary : slot.beyond(vocabulary, searchedApart);
+        if (asked.size() < vocabulary.size()) spared.set(segment.ord);
+        asked.findNeighbours(
                 word,
                 (term, edits) -> found.computeIfAbsent(term, _ -> new Found(term, word.likeness(term, edits)))
                         .segments
@@ -109,8 +113,8 @@ final class FuzzyTerms {
         List<KnownTerms.Neighbour> nearest = new ArrayList<>(all.size());
         for (Found one : all) {
             ShardTerm term = termStates.find(new Term(query.getField(), one.text));
-            // The others may not have been asked about the largest's words.
-            if (!one.segments.get(termStates.largest().ord)) term.isOnlyIn(one.segments);
+            if (one.segments.get(termStates.largest().ord)) one.segments.or(spared);
+            term.isOnlyIn(one.segments);
             nearest.add(new KnownTerms.Neighbour(term.term(), Math.max(0, one.likeness), term.states()));
         }
         return nearest;

@@ -121,6 +121,19 @@ public final class HeldImpacts {
         }
     }
 
+    /** Adds its frequency to that of each of some ascending documents. Those that have it get their norms. */
+    public void addFrequencies(int[] wanted, int size, float[] freqs, long[] norms) {
+        PostingsBuffer found = PostingsBuffer.ofThisThread();
+        for (int from = 0; from < size; from += PostingsBuffer.SIZE) {
+            int count = intersect(wanted, from, Math.min(size, from + PostingsBuffer.SIZE), found);
+            unpack(found.places, count, found.freqs, found.norms);
+            for (int i = 0; i < count; i++) {
+                freqs[found.owners[i]] += found.freqs[i];
+                norms[found.owners[i]] = found.norms[i];
+            }
+        }
+    }
+
     private void unpack(int[] places, int count, float[] freqs, long[] norms) {
         if (few != null) {
             for (int i = 0; i < count; i++) places[i] = few[places[i]];
