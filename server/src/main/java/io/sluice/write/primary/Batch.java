@@ -460,10 +460,25 @@ final class Batch {
             return edits.size() <= UNCLAIMED_EDITS
                     ? decider.amend(operation, changed, edits)
                     : memory.decide(operation, null, _ -> decider.amend(operation, changed, edits));
-        LatestDocument current = documents.findHeld(operation.id(), decider.wantsSource(operation));
+        boolean wanted = decider.wantsSource(operation);
+        if (!wanted || isUpdate || decider.copies() != null || !documents.isLoading())
+            return decideByHeld(operation, wanted);
+        boolean compares = documents.resends().areWorthAComparison();
+        Decision decision = decideByHeld(operation, compares);
+        // The old source may excuse what a new document is refused for; see CutInput.
+        if (!compares && decision instanceof Decision.Answer(Outcome.Failed(var cause)) && cause.status() == 400)
+            return decideByHeld(operation, true);
+        if (decision instanceof Decision.Amend) documents.resends().onReplaced(true);
+        if (decision instanceof Decision.Write write && write.result() == Outcome.Result.UPDATED)
+            documents.resends().onReplaced(false);
+        return decision;
+    }
+
+    private Decision decideByHeld(Operation operation, boolean withSource) throws IOException {
+        LatestDocument current = documents.findHeld(operation.id(), withSource);
         originals.onMet(operation, current);
         if (current == null) current = LatestDocument.unindexed(markerFor(operation));
-        if (isUpdate && current != null)
+        if (operation.action() instanceof Operation.Change && current != null)
             loadedBytes.addAndGet(current.document().sourceBytes());
         return decide(operation, orCarriedMarker(operation, current));
     }

@@ -120,9 +120,9 @@ record Decider(
         return put(operation, operation.routing(), source, held, old == null ? null : editsOfResent(old, source));
     }
 
-    /** Many feeds send a whole listing again for a new price. */
+    /** Many feeds send a whole listing again for a new price. The old source is empty if it was not read. */
     private @Nullable List<Edit> editsOfResent(byte[] old, byte[] source) {
-        if (!mayAmend || Math.abs(old.length - source.length) > MAX_GROWTH_BYTES) return null;
+        if (!mayAmend || old.length == 0 || Math.abs(old.length - source.length) > MAX_GROWTH_BYTES) return null;
         int firstChange = Arrays.mismatch(old, source);
         if (firstChange < 0) return List.of();
         if (!SourceEdits.mayChangeAt(old, firstChange, schema)) return null;

@@ -32,6 +32,7 @@ final class ShardDocuments {
     private final Supplier<HelperPool> helpers;
     private final LongSupplier fedTogether;
     private final LoadPace pace = new LoadPace();
+    private final ResendOdds resends = new ResendOdds();
 
     /** How many threads have indexed at once since the last flush, each into a buffer of its own. */
     private final AtomicInteger buffers = new AtomicInteger();
@@ -171,6 +172,10 @@ final class ShardDocuments {
 
     HelperPool helpers() {
         return helpers.get();
+    }
+
+    ResendOdds resends() {
+        return resends;
     }
 
     LoadPace pace() {
