@@ -1,6 +1,7 @@
 package io.sluice.mapping;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.index.document.NameCache;
 import io.sluice.json.Json;
 import io.sluice.mapping.field.IndexRules;
 import io.sluice.mapping.field.MappedCompletion;
@@ -21,6 +22,7 @@ final class Shapes {
 
     private final Schema schema;
     private final Map<String, Long> byField = new ConcurrentHashMap<>();
+    private final NameCache<Long> usual = new NameCache<>();
 
     Shapes(Schema schema) {
         this.schema = schema;
@@ -29,9 +31,10 @@ final class Shapes {
     long of(List<IndexableField> fields) {
         long shape = schema.rules().analysisHash();
         for (IndexableField field : fields) {
-            Long known = byField.get(field.name());
-            shape = Long.rotateLeft(shape, 29) * MULTIPLIER
-                    + (known != null ? known : byField.computeIfAbsent(field.name(), this::hashRules));
+            Long known = usual.find(field.name());
+            if (known == null)
+                known = usual.offer(field.name(), byField.computeIfAbsent(field.name(), this::hashRules));
+            shape = Long.rotateLeft(shape, 29) * MULTIPLIER + known;
         }
         return shape;
     }

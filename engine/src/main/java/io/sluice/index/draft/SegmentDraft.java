@@ -1,6 +1,7 @@
 package io.sluice.index.draft;
 
 import io.sluice.index.document.MetadataFields;
+import io.sluice.index.document.NameCache;
 import io.sluice.index.document.StoredDocument;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ public final class SegmentDraft {
     private final Map<String, FieldInfo> knownFields;
     private final Analyzer analyzer;
     private final Map<String, DraftField> fields = new HashMap<>();
+    private final NameCache<DraftField> usual = new NameCache<>();
     private final Growth growth = new Growth();
     private final DraftStoredFields stored = new DraftStoredFields(growth);
     private final TokenBatch batch = new TokenBatch();
@@ -173,8 +175,10 @@ public final class SegmentDraft {
     }
 
     private @Nullable DraftField field(String name) {
-        DraftField field = fields.get(name);
+        DraftField field = usual.find(name);
         if (field != null) return field;
+        field = fields.get(name);
+        if (field != null) return usual.offer(name, field);
         FieldInfo known = knownFields.get(name);
         if (known == null) return null;
         field = new DraftField(known, fields.size(), growth);

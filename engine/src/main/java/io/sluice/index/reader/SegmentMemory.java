@@ -1,6 +1,7 @@
 package io.sluice.index.reader;
 
 import io.sluice.error.SluiceException;
+import io.sluice.index.document.NameCache;
 import io.sluice.memory.Account;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.shard.Crowding;
@@ -167,6 +168,7 @@ public final class SegmentMemory {
     /** What the documents in a writer's buffer will take once they are a segment. */
     public final class Unflushed implements AutoCloseable {
         private final Set<String> names = ConcurrentHashMap.newKeySet();
+        private final NameCache<Boolean> usual = new NameCache<>();
         private long size;
         private boolean closed;
 
@@ -174,7 +176,9 @@ public final class SegmentMemory {
 
         public void add(List<? extends IndexableField> fields) {
             for (IndexableField field : fields) {
+                if (usual.find(field.name()) != null) continue;
                 if (!names.contains(field.name())) addNew(field.name());
+                usual.offer(field.name(), true);
             }
         }
 
