@@ -67,7 +67,7 @@ public record NodeContext(
      * also the most that the log's uploads and replays keep in the heap.
      */
     public static long logBytesFor(int cores, long memoryBytes) {
-        return Math.min(Math.clamp(cores, 4, 8) * (9L << 20), memoryBytes);
+        return Math.min(Math.clamp(cores, 3, 6) * (12L << 20), memoryBytes);
     }
 
     /** The part of a limit on the log at which a load is held back. */
