@@ -13,7 +13,6 @@ import java.util.Arrays;
 public final class JsonMembers {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long EACH_BYTE = 0x0101010101010101L;
-    private static final long SCATTER = 0x9E3779B97F4A7C15L;
 
     private final byte[] text;
     private int at;
@@ -112,49 +111,12 @@ public final class JsonMembers {
     static int quoteOrBackslashIn(byte[] text, int from) {
         int place = from;
         for (; place + Long.BYTES <= text.length; place += Long.BYTES) {
-            long marks = quotesOrBackslashes((long) LONGS.get(text, place));
+            long bytes = (long) LONGS.get(text, place);
+            long marks = zeroBytes(bytes ^ (EACH_BYTE * '"')) | zeroBytes(bytes ^ (EACH_BYTE * '\\'));
             if (marks != 0) return place + Long.numberOfTrailingZeros(marks) / Byte.SIZE;
         }
         while (place < text.length && text[place] != '"' && text[place] != '\\') place++;
         return place;
-    }
-
-    /** The place of the first quote, backslash, control character or byte beyond ASCII from there on, or the text's length. */
-    static int unusualByteIn(byte[] text, int from) {
-        int place = from;
-        for (; place + Long.BYTES <= text.length; place += Long.BYTES) {
-            long bytes = (long) LONGS.get(text, place);
-            long marks = quotesOrBackslashes(bytes) | (((bytes - EACH_BYTE * ' ') | bytes) & (EACH_BYTE << 7));
-            if (marks != 0) return place + Long.numberOfTrailingZeros(marks) / Byte.SIZE;
-        }
-        while (place < text.length && text[place] >= ' ' && text[place] != '"' && text[place] != '\\') place++;
-        return place;
-    }
-
-    /** The place of the first line feed from there on, or the text's length. */
-    public static int endOfLineIn(byte[] text, int from) {
-        int place = from;
-        while (place + Long.BYTES <= text.length && zeroBytes((long) LONGS.get(text, place) ^ (EACH_BYTE * '\n')) == 0)
-            place += Long.BYTES;
-        while (place < text.length && text[place] != '\n') place++;
-        return place;
-    }
-
-    /** Its highest bits are the best. */
-    static long hashOf(byte[] text, int from, int to) {
-        long hash = 0;
-        for (int place = from; place < to; place += Long.BYTES) {
-            int count = Math.min(Long.BYTES, to - place);
-            long bytes = 0;
-            if (place + Long.BYTES <= text.length) bytes = (long) LONGS.get(text, place);
-            else for (int i = 0; i < count; i++) bytes |= (text[place + i] & 0xFFL) << (Byte.SIZE * i);
-            hash = (Long.rotateLeft(hash, 29) ^ (bytes & (-1L >>> (Long.SIZE - Byte.SIZE * count)))) * SCATTER;
-        }
-        return hash;
-    }
-
-    private static long quotesOrBackslashes(long bytes) {
-        return zeroBytes(bytes ^ (EACH_BYTE * '"')) | zeroBytes(bytes ^ (EACH_BYTE * '\\'));
     }
 
     /** Its lowest bit is in the first byte that is zero. Higher ones may be wrong. */

@@ -1,6 +1,8 @@
 package io.sluice.mapping;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.UTF8StreamJsonParser;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,7 +11,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.SourceVector;
 import io.sluice.json.Json;
-import io.sluice.json.JsonTokens;
 import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.MeteredPattern;
 import io.sluice.mapping.field.GeoPoint;
@@ -55,7 +56,7 @@ public final class DocumentParser {
 
     private final Schema schema;
     private final String id;
-    private final JsonTokens json;
+    private final JsonParser json;
     private final DocumentBlock block = new DocumentBlock();
     private final Map<String, JsonNode> additions = new LinkedHashMap<>();
     private final Set<CutInput> cutInputs = new LinkedHashSet<>();
@@ -69,7 +70,7 @@ public final class DocumentParser {
     /** As in OpenSearch, a member that is null passes a {@code strict} that its object only inherits. */
     private boolean passesStrict;
 
-    private DocumentParser(Schema schema, String id, JsonTokens json, boolean lenient) {
+    private DocumentParser(Schema schema, String id, JsonParser json, boolean lenient) {
         this.lenient = lenient;
         this.schema = schema;
         this.id = id;
@@ -110,8 +111,8 @@ public final class DocumentParser {
 
     private static DocumentParser read(Schema schema, String id, byte[] source, boolean lenient) {
         if (!AnalysisMeter.isRunning()) return meterOfItsOwn().run(() -> read(schema, id, source, lenient));
-        try (JsonTokens json = new JsonTokens(source)) {
-            if (!json.isUtf8() || json.next() != JsonToken.START_OBJECT) {
+        try (JsonParser json = Json.MAPPER.getFactory().createParser(source)) {
+            if (!(json instanceof UTF8StreamJsonParser) || json.nextToken() != JsonToken.START_OBJECT) {
                 throw SluiceException.mapping("failed to parse: a document must be a JSON object in UTF-8");
             }
             var pass = new DocumentParser(schema, id, json, lenient);
@@ -119,7 +120,8 @@ public final class DocumentParser {
                 pass.object(schema.root());
                 return pass;
             });
-            if (!json.ends()) throw SluiceException.mapping("failed to parse: there is text after the document");
+            if (json.nextToken() != null)
+                throw SluiceException.mapping("failed to parse: there is text after the document");
 
             return pass;
         } catch (IOException e) {
@@ -157,9 +159,9 @@ public final class DocumentParser {
             json.skipChildren();
             return;
         }
-        for (String name = json.nextName(); name != null; name = json.nextName()) {
-            passesStrict =
-                    json.next() == JsonToken.VALUE_NULL && !object.definition().has("dynamic");
+        for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+            passesStrict = json.nextToken() == JsonToken.VALUE_NULL
+                    && !object.definition().has("dynamic");
             try {
                 property(object, name);
             } catch (SluiceException e) {
@@ -200,7 +202,7 @@ public final class DocumentParser {
     }
 
     private void value(@Nullable Mapped mapped, MappedObject parent, String name) throws IOException {
-        JsonToken token = json.current();
+        JsonToken token = json.currentToken();
         if (token.isStructStart() && mapped instanceof MappedGeoPoint places) {
             for (JsonNode place : GeoPoint.values(meteredTree()).toList())
                 index(places, place.asToken(), place.isContainerNode() ? place.toString() : place.asText());
@@ -212,7 +214,7 @@ public final class DocumentParser {
             newObject(parent, name);
             json.skipChildren();
         } else if (token == JsonToken.START_ARRAY) {
-            while (json.next() != JsonToken.END_ARRAY) {
+            while (json.nextToken() != JsonToken.END_ARRAY) {
                 try {
                     value(mapped, parent, name);
                 } catch (SluiceException e) {
@@ -229,7 +231,7 @@ public final class DocumentParser {
         } else if (token == JsonToken.VALUE_NULL) {
             return;
         } else if (mapped == null) {
-            addNew(parent, name, DynamicFields.definition(token, json.text(), schema.mappings()));
+            addNew(parent, name, DynamicFields.definition(token, json.getText(), schema.mappings()));
         } else if (mapped instanceof MappedObject object && object.enabled()) {
             throw SluiceException.mapping("object mapping for [" + parent.prefix() + name + "] tried to parse field ["
                     + name + "] as object, but found a concrete value");
@@ -238,7 +240,7 @@ public final class DocumentParser {
 
     /** The current value, counted as its tree grows. */
     private JsonNode meteredTree() throws IOException {
-        return PART.readTree(new JsonParserDelegate(json.parser()) {
+        return PART.readTree(new JsonParserDelegate(json) {
             @Override
             public JsonToken nextToken() throws IOException {
                 meter.addBytes(BYTES_FOR_A_NODE);
@@ -254,7 +256,7 @@ public final class DocumentParser {
             json.skipChildren();
             return;
         }
-        String text = json.text();
+        String text = json.getText();
         index(field, token, text);
         for (MappedField subfield : field.subfields()) index(subfield, token, text);
         if (copying || field.copyTo().isEmpty()) return;
@@ -276,8 +278,7 @@ public final class DocumentParser {
             if (values >= MAX_VALUES) throw tooManyValues();
             List<IndexableField> fields = block.fieldsFor(field);
             int before = fields.size();
-            if (token == JsonToken.START_ARRAY && field instanceof MappedVector vector)
-                vector.index(json.parser(), fields);
+            if (token == JsonToken.START_ARRAY && field instanceof MappedVector vector) vector.index(json, fields);
             else if (field.index(token, text, fields)) block.list(field);
             values += fields.size() - before;
             // No suggester reads a nested completion, whose copies in its parent would count as values.

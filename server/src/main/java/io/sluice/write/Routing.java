@@ -4,7 +4,6 @@ import io.sluice.catalog.IndexMetadata;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
-import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.StringHelper;
 
 /** Which shard holds a document. It agrees with OpenSearch, so both place a catalog alike. */
@@ -71,17 +70,7 @@ public final class Routing {
     }
 
     static int hash(String key) {
-        byte[] utf16 = new byte[Character.BYTES * key.length()];
-        for (int i = 0; i < key.length(); i++) {
-            char next = key.charAt(i);
-            // Only the JDK's encoder, which is far slower, replaces half of a pair.
-            if (Character.isSurrogate(next)) return hash(key.getBytes(StandardCharsets.UTF_16LE));
-            BitUtil.VH_LE_SHORT.set(utf16, Character.BYTES * i, (short) next);
-        }
-        return hash(utf16);
-    }
-
-    private static int hash(byte[] utf16) {
+        byte[] utf16 = key.getBytes(StandardCharsets.UTF_16LE);
         return StringHelper.murmurhash3_x86_32(utf16, 0, utf16.length, 0);
     }
 }

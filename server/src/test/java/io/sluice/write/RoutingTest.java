@@ -3,10 +3,7 @@ package io.sluice.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.catalog.IndexMetadata;
-import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.stream.IntStream;
-import org.apache.lucene.util.StringHelper;
 import org.junit.jupiter.api.Test;
 
 class RoutingTest {
@@ -15,14 +12,6 @@ class RoutingTest {
         assertThat(Routing.hash("hell")).isEqualTo(0x5a0cb7c3);
         assertThat(Routing.hash("hello")).isEqualTo(0xd7c31989);
         assertThat(Routing.hash("The quick brown fox jumps over the lazy dog")).isEqualTo(0xe07db09c);
-    }
-
-    @Test
-    void aKeyIsHashedAsItsBytesInUtf16() {
-        for (String key : List.of("", "größe", "日本", "a😀", "a\ud83d")) {
-            byte[] bytes = key.getBytes(StandardCharsets.UTF_16LE);
-            assertThat(Routing.hash(key)).isEqualTo(StringHelper.murmurhash3_x86_32(bytes, 0, bytes.length, 0));
-        }
     }
 
     @Test

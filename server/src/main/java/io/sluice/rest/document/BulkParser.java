@@ -1,12 +1,11 @@
 package io.sluice.rest.document;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
-import io.sluice.json.JsonMembers;
-import io.sluice.json.JsonTokens;
 import io.sluice.json.RawJson;
 import io.sluice.rest.document.WriteRequest.Verb;
 import io.sluice.source.SourceFilter;
@@ -56,7 +55,8 @@ final class BulkParser {
     /** The next line that is not blank. */
     private @Nullable RawJson nextLine() {
         while (position < body.length) {
-            int end = JsonMembers.endOfLineIn(body, position);
+            int end = position;
+            while (end < body.length && body[end] != '\n') end++;
             RawJson line = RawJson.of(body, position, end);
             position = end + 1;
             lineNumber++;
@@ -91,42 +91,41 @@ final class BulkParser {
     }
 
     private WriteRequest action(RawJson line) {
-        try (JsonTokens in = new JsonTokens(line.toBytes())) {
+        try (JsonParser in = Json.MAPPER.createParser(line.toBytes())) {
             expect(in, JsonToken.START_OBJECT);
             expect(in, JsonToken.FIELD_NAME);
-            Verb verb = Verb.named(in.text());
+            Verb verb = Verb.named(in.currentName());
             if (verb == null)
-                throw malformed("expected one of [create, delete, index, update] but found [" + in.text() + "]");
+                throw malformed("expected one of [create, delete, index, update] but found [" + in.currentName() + "]");
             WriteRequest write = withDefaults.apply(verb);
             expect(in, JsonToken.START_OBJECT);
-            while (in.next() != JsonToken.END_OBJECT) option(in, write);
+            while (in.nextValue() != JsonToken.END_OBJECT) option(in, write);
             expect(in, JsonToken.END_OBJECT);
-            if (!in.ends()) throw malformed("expected a new line after the action");
+            if (in.nextToken() != null) throw malformed("expected a new line after the action");
             return write;
         } catch (IOException e) {
             throw malformed(Json.malformed(e).reason());
         }
     }
 
-    private void option(JsonTokens in, WriteRequest write) throws IOException {
-        String name = in.text();
-        JsonToken value = in.next();
+    private void option(JsonParser in, WriteRequest write) throws IOException {
+        String name = in.currentName();
         if (name.equals("_source")) {
             JsonNode filter = Json.MAPPER
                     .reader()
                     .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-                    .readTree(in.parser());
+                    .readTree(in);
             write.sourceFilter = SourceFilter.fromJson(filter);
-        } else if (!value.isScalarValue()) {
-            throw malformed("expected a simple value for field [" + name + "] but found [" + value + "]");
-        } else if (value != JsonToken.VALUE_NULL && !write.set(name, in.text())) {
+        } else if (!in.currentToken().isScalarValue()) {
+            throw malformed("expected a simple value for field [" + name + "] but found [" + in.currentToken() + "]");
+        } else if (in.currentToken() != JsonToken.VALUE_NULL && !write.set(name, in.getText())) {
             throw SluiceException.illegalArgument(
                     "Action/metadata line [" + lineNumber + "] contains an unknown parameter [" + name + "]");
         }
     }
 
-    private void expect(JsonTokens in, JsonToken expected) throws IOException {
-        JsonToken found = in.next();
+    private void expect(JsonParser in, JsonToken expected) throws IOException {
+        JsonToken found = in.nextToken();
         if (found != expected) throw malformed("expected " + expected + " but found [" + found + "]");
     }
 
