@@ -18,19 +18,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Scores listed parents for a {@code nested} query. Their matching children are a list too, which the ordinary scorers take. */
 final class ListedFamilies implements ListScorer {
-    private final Condition.HasChild matching;
+    final Condition.HasChild matching;
     private final NestedQuery.Fold fold;
     /** Null if their scores are not wanted. */
     private final @Nullable ListScorer inner;
 
-    private ListedFamilies(NestedQuery query, float boost, Conditions shard) throws IOException {
+    ListedFamilies(NestedQuery query, @Nullable ListScorer inner, Conditions shard) throws IOException {
         this.matching = new Condition.HasChild(query.level(), query.path(), shard.of(query.children()));
         this.fold = query.fold();
-        this.inner = fold == NestedQuery.Fold.NONE ? null : ListScorer.of(scoringPart(query.children()), boost, shard);
+        this.inner = inner;
+    }
+
+    private static ListScorer of(NestedQuery query, float boost, Conditions shard) throws IOException {
+        boolean scored = query.fold() != NestedQuery.Fold.NONE;
+        return new ListedFamilies(
+                query, scored ? ListScorer.of(scoringPart(query.children()), boost, shard) : null, shard);
     }
 
     /** Without its filters, which the children have passed. A match that it lacks scores zero. */
-    private static Query scoringPart(Query query) {
+    static Query scoringPart(Query query) {
         if (!(query instanceof BooleanQuery bool)) return query;
         return new BooleanQuery.Builder()
                 .add(bool.clauses().stream().filter(BooleanClause::isScoring).toList())
@@ -54,11 +60,12 @@ final class ListedFamilies implements ListScorer {
     }
 
     static ListScorer of(Formula formula, Conditions shard) throws IOException {
+        if (NestedWord.takes(formula, shard)) return new FormulaScorer(formula, shard);
         List<ListScorer> words = new ArrayList<>();
         for (Formula.Word word : formula.words())
             words.add(
                     word.query() instanceof NestedQuery nested
-                            ? new ListedFamilies(nested, word.boost(), shard)
+                            ? of(nested, word.boost(), shard)
                             : ListScorer.of(word.query(), word.boost(), shard));
         Formula.Sheet sheet = new Formula.Sheet();
         float[][] scores = new float[words.size()][];

@@ -1,6 +1,7 @@
 package io.sluice.search.best;
 
 import io.sluice.query.clause.CombinedWordQuery;
+import io.sluice.query.nested.NestedQuery;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
 import java.io.IOException;
@@ -11,7 +12,7 @@ import org.apache.lucene.search.TermQuery;
 import org.jspecify.annotations.Nullable;
 
 /** A word of a formula that is scored for lists of documents, with no scorer of Lucene's for most of them. */
-sealed interface ListedWord permits TermWord, SynonymWord, CombinedWord, PhraseWord, ConstantWord {
+sealed interface ListedWord permits TermWord, SynonymWord, CombinedWord, PhraseWord, ConstantWord, NestedWord {
     /** Whether each of its words is one. */
     static boolean takes(Formula formula, Conditions shard) throws IOException {
         for (Formula.Word word : formula.words()) {
@@ -35,6 +36,7 @@ sealed interface ListedWord permits TermWord, SynonymWord, CombinedWord, PhraseW
             case SynonymQuery synonyms -> new SynonymWord(synonyms, word.boost(), shard);
             case PhraseQuery phrase -> new PhraseWord(phrase, word.boost(), shard);
             case CombinedWordQuery combined -> new CombinedWord(combined, word.boost(), shard);
+            case NestedQuery nested -> new NestedWord(nested, word.boost(), shard);
             default -> new ConstantWord(shard.of(word.query()), word.boost());
         };
     }
