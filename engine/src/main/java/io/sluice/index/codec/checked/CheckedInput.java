@@ -175,7 +175,7 @@ public final class CheckedInput extends IndexInput implements RandomAccessInput 
         }
     }
 
-    /** Points are read a few bytes at a time. {@link #copy} is slow for that, since it serves every type of element. */
+    /** Points are read a few bytes at a time, for which the checks of any copy take longer than one number does. */
     @Override
     public void readBytes(long at, byte[] into, int offset, int count) throws IOException {
         MemorySegment plain = cell;
@@ -183,6 +183,9 @@ public final class CheckedInput extends IndexInput implements RandomAccessInput 
             copy(at, ValueLayout.JAVA_BYTE, into, offset, count);
         } else if (plain == null) {
             System.arraycopy(window, (int) (at - origin), into, offset, count);
+        } else if (count <= Long.BYTES && at <= to - Long.BYTES) {
+            long bytes = readLong(at);
+            for (int i = 0; i < count; i++, bytes >>>= Byte.SIZE) into[offset + i] = (byte) bytes;
         } else {
             try {
                 MemorySegment.copy(plain, ValueLayout.JAVA_BYTE, start + at, into, offset, count);
