@@ -55,7 +55,7 @@ public final class DistanceQuery extends Query {
     private final int east;
     private final boolean crossesDateLine;
 
-    DistanceQuery(String field, @Nullable String valuesField, GeoPoint centre, double metres) {
+    public DistanceQuery(String field, @Nullable String valuesField, GeoPoint centre, double metres) {
         if (!Double.isFinite(metres)) throw new IllegalArgumentException("radiusMeters: '" + metres + "' is invalid");
         Rectangle box = Rectangle.fromPointDistance(centre.latitude(), centre.longitude(), metres);
         this.field = field;

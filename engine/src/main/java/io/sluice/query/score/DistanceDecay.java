@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public record DistanceDecay(
         MappedGeoPoint field, Curve curve, GeoPoint origin, double offset, double scale, double decay)
         implements ScoreFunction {
+    private static final int WIDEST_CIRCLE_DEGREES = 45;
+
     @Override
     public List<String> namedFields() {
         return List.of(field.name());
@@ -73,7 +75,10 @@ public record DistanceDecay(
         double degrees = Math.toDegrees(metres / GeoUtils.EARTH_MEAN_RADIUS_METERS);
         long south = GeoEncodingUtils.encodeLatitude(Math.max(-90, origin.latitude() - degrees));
         long north = GeoEncodingUtils.encodeLatitude(Math.min(90, origin.latitude() + degrees));
-        return new FunctionLimits.Floor(field.sortField(), south << Integer.SIZE, north << Integer.SIZE | 0xFFFF_FFFFL);
+        // A wider one rules out too little to repay listing it.
+        var circle = degrees < WIDEST_CIRCLE_DEGREES ? new FunctionLimits.Circle(field, origin, metres) : null;
+        return new FunctionLimits.Floor(
+                field.sortField(), south << Integer.SIZE, north << Integer.SIZE | 0xFFFF_FFFFL, circle);
     }
 
     private double metresTo(long place) {

@@ -1,13 +1,26 @@
 package io.sluice.query.score;
 
+import io.sluice.mapping.field.GeoPoint;
+import io.sluice.mapping.field.MappedGeoPoint;
 import java.io.IOException;
 import org.apache.lucene.index.IndexReader;
 import org.jspecify.annotations.Nullable;
 
 /** The most that each function of a {@link FunctionScoreQuery} gives in one shard, and what follows for a document that is to score well. */
 public final class FunctionLimits {
-    /** A document needs a value in the field, whose doc value is from the one to the other. */
-    public record Floor(String field, long least, long most) {}
+    /**
+     * A document needs a value in the field, whose doc value is from the one to the other.
+     *
+     * @param circle where it needs a place, if the field has places and that is known
+     */
+    public record Floor(
+            String field, long least, long most, @Nullable Circle circle) {
+        Floor(String field, long least, long most) {
+            this(field, least, most, null);
+        }
+    }
+
+    public record Circle(MappedGeoPoint field, GeoPoint centre, double metres) {}
 
     private static final int HALVINGS = 24;
 

@@ -1,5 +1,6 @@
 package io.sluice.search.best;
 
+import io.sluice.query.DistanceQuery;
 import io.sluice.query.score.FunctionLimits;
 import io.sluice.query.score.FunctionScoreQuery;
 import io.sluice.query.score.ScoreBound;
@@ -103,7 +104,8 @@ final class ListRescorer implements ListScorer {
 
     @Override
     public @Nullable Condition contenders() throws IOException {
-        if (least == 0 || !(words instanceof FormulaScorer terms)) return null;
+        if (least == 0) return null;
+        if (!(words instanceof FormulaScorer terms)) return nearEnough();
         float most = terms.most();
         float usual = USUAL_SHARE * most;
 
@@ -113,6 +115,15 @@ final class ListRescorer implements ListScorer {
         return lower == null || upper == null
                 ? scoringBetween(terms, leastOfWords, most)
                 : new Condition.Any(List.of(upper, lower));
+    }
+
+    /** With no words to lead, the field's points do. Null unless a contender needs a place near the origin. */
+    private @Nullable Condition nearEnough() throws IOException {
+        FunctionLimits.Circle circle = floor == null ? null : floor.circle();
+        if (circle == null) return null;
+        var near =
+                new DistanceQuery(circle.field().name(), circle.field().sortField(), circle.centre(), circle.metres());
+        return new Condition.All(List.of(shard.of(near), shard.of(query.query())), List.of());
     }
 
     /** At least the contenders whose words score from one amount to another. The less that is, the more their field must give. */
