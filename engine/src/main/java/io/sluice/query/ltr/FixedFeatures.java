@@ -7,7 +7,6 @@ import io.sluice.query.score.FunctionScoreQuery;
 import java.lang.ref.SoftReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
-import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
@@ -37,13 +36,10 @@ final class FixedFeatures {
         Query query = known.queries.get(place);
         if (query != null) return query;
         query = compiler.apply(json);
-        if (!scope.usedNow() && isOfNumbers(query) && json.findValue("_name") == null) known.queries.set(place, query);
+        if (!scope.usedNow()
+                && query instanceof FunctionScoreQuery functions
+                && functions.isOfValuesAlone()
+                && json.findValue("_name") == null) known.queries.set(place, query);
         return query;
-    }
-
-    private static boolean isOfNumbers(Query query) {
-        return query instanceof FunctionScoreQuery functions
-                && functions.query() instanceof MatchAllDocsQuery
-                && functions.filters().isEmpty();
     }
 }

@@ -13,6 +13,7 @@ import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.DoubleValuesSource;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
@@ -63,6 +64,11 @@ public final class FunctionScoreQuery extends Query {
 
     public boolean boostsLast() {
         return boostsLast;
+    }
+
+    /** Whether a document's own values decide its score, and no query does. */
+    public boolean isOfValuesAlone() {
+        return query instanceof MatchAllDocsQuery && filters().isEmpty();
     }
 
     /** Whether it matches just what its query does. */

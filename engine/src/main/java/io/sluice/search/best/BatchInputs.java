@@ -29,9 +29,9 @@ final class BatchInputs {
     private final Map<BatchProgram.Register, Condition> filters = new LinkedHashMap<>();
     private int[] passed = {};
 
-    BatchInputs(BatchProgram program, Conditions shard) throws IOException {
+    BatchInputs(List<BatchProgram.Register> inputs, Conditions shard) throws IOException {
         this.shard = shard;
-        for (BatchProgram.Register input : program.inputs()) {
+        for (BatchProgram.Register input : inputs) {
             switch ((DocInput) input.name()) {
                 case DocInput.Count count -> add(count.field(), input);
                 case DocInput.First first -> add(first.field(), input);

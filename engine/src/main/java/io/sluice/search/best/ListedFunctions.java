@@ -29,7 +29,7 @@ final class ListedFunctions {
         this.query = query;
         this.shard = shard;
         this.program = query.newProgram();
-        this.inputs = program == null ? null : new BatchInputs(program, shard);
+        this.inputs = program == null ? null : new BatchInputs(program.inputs(), shard);
     }
 
     /** Whether {@link Cursor#keepReaching} can tell anything. */

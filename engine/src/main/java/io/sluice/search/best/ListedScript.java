@@ -19,7 +19,7 @@ public final class ListedScript {
 
     private ListedScript(BatchProgram program, Conditions shard) throws IOException {
         this.program = program;
-        this.inputs = new BatchInputs(program, shard);
+        this.inputs = new BatchInputs(program.inputs(), shard);
     }
 
     /** Null if it must run for one document at a time. It reads only columns, so one shard's conditions serve all. */

@@ -10,10 +10,17 @@ import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.util.IOFunction;
 
 /** Scores a second query for hits that the first has found, and which need not match it. */
 public final class ProbeScorers {
-    private static final int DOCS_AT_ONCE = 512;
+    static final int DOCS_AT_ONCE = 512;
+
+    @FunctionalInterface
+    interface Batches {
+        /** @param place that of the first among all the documents */
+        void take(int[] docs, int size, int place) throws IOException;
+    }
 
     private ProbeScorers() {}
 
@@ -36,24 +43,36 @@ public final class ProbeScorers {
     /** The documents are ascending, and numbered as in their shard. One that does not match gets NaN. */
     public static float[] score(Query query, Conditions shard, int[] docs, Runnable checkCancelled) throws IOException {
         ListScorer scorer = of(query, shard);
-        List<LeafReaderContext> segments = shard.searcher().getLeafContexts();
         float[] scores = new float[docs.length];
+        inBatches(shard, docs, checkCancelled, segment -> {
+            ListScorer.Cursor cursor = scorer.open(segment);
+            return (batch, size, place) -> {
+                float[] found = cursor.score(batch, size);
+                for (int i = 0; i < size; i++) scores[place + i] = found[i] < 0 ? Float.NaN : found[i];
+            };
+        });
+        return scores;
+    }
+
+    /** Gives each segment its part of a shard's ascending documents, by their numbers there. */
+    static void inBatches(
+            Conditions shard, int[] docs, Runnable checkCancelled, IOFunction<LeafReaderContext, Batches> opening)
+            throws IOException {
+        List<LeafReaderContext> segments = shard.searcher().getLeafContexts();
         int[] batch = new int[Math.min(docs.length, DOCS_AT_ONCE)];
         for (int next = 0; next < docs.length; ) {
             LeafReaderContext segment = segments.get(ReaderUtil.subIndex(docs[next], segments));
             int end = segment.docBase + segment.reader().maxDoc();
-            ListScorer.Cursor cursor = scorer.open(segment);
+            Batches own = opening.apply(segment);
             while (next < docs.length && docs[next] < end) {
                 checkCancelled.run();
                 int size = 0;
                 for (; size < batch.length && next + size < docs.length && docs[next + size] < end; size++)
                     batch[size] = docs[next + size] - segment.docBase;
-                float[] found = cursor.score(batch, size);
-                for (int i = 0; i < size; i++) scores[next + i] = found[i] < 0 ? Float.NaN : found[i];
+                own.take(batch, size, next);
                 next += size;
             }
         }
-        return scores;
     }
 
     private static ListScorer of(ConstantWord word) {

@@ -24,8 +24,7 @@ final class FeatureLogs {
         this.docs = docs;
         this.logs = compiled.request.refinements().logs();
         for (RankerQuery query : compiled.logged) {
-            values.add(new FeatureValues(query, docs.length, shard.cancellation));
-            values.getLast().add(shard, docs);
+            values.add(new FeatureValues(query, List.of(new FeatureValues.Hits(shard, docs))));
         }
     }
 

@@ -94,14 +94,15 @@ final class RescorePhase {
     private static float[] secondScores(Query query, List<ShardScanner> shards, List<Hit> hits) throws IOException {
         CancellationCheck cancellation = shards.getFirst().cancellation;
         RankerQuery ranker = RankerQuery.behind(query);
-        FeatureValues features = ranker == null ? null : new FeatureValues(ranker, hits.size(), cancellation);
+        List<FeatureValues.Hits> ranked = new ArrayList<>();
         int[] places = new int[hits.size()];
         float[] found = new float[hits.size()];
         int next = 0;
         for (ShardScanner shard : shards) {
             int[] docs = docsOf(shard, hits, places, next);
-            if (features != null) features.add(shard, docs);
-            else if (docs.length > 0)
+            if (docs.length == 0) continue;
+            if (ranker != null) ranked.add(new FeatureValues.Hits(shard, docs));
+            else
                 System.arraycopy(
                         ProbeScorers.score(query, shard.conditions(), docs, cancellation::check),
                         0,
@@ -111,8 +112,8 @@ final class RescorePhase {
             next += docs.length;
         }
         // A model takes the hits of all the shards together, which fills its blocks.
-        if (features != null) found = features.scores(cancellation::check);
-        float boost = features != null && query instanceof BoostQuery boosted ? boosted.getBoost() : 1;
+        if (ranker != null && next > 0) found = new FeatureValues(ranker, ranked).scores(cancellation::check);
+        float boost = ranker != null && query instanceof BoostQuery boosted ? boosted.getBoost() : 1;
         float[] scores = new float[found.length];
         for (int i = 0; i < scores.length; i++) scores[places[i]] = found[i] * boost;
         return scores;
