@@ -18,7 +18,7 @@ public final class ProbeScorers {
 
     @FunctionalInterface
     interface Batches {
-        /** @param place that of the first among all the documents */
+        /** The place is that of the first among all the documents. */
         void take(int[] docs, int size, int place) throws IOException;
     }
 
