@@ -1,6 +1,6 @@
 /*
  * How a copy bounds the age of the acknowledged writes that it lacks, also while nothing is published (P3).
- * It follows UnseenWrites, LogWatch, LogScan, AcknowledgedWrites, HeldWrites and WriterLog.acknowledge.
+ * It follows UnseenWrites, LogWatch, LogScan, LeadersLog, AcknowledgedWrites, HeldWrites and WriterLog.acknowledge.
  * copies.pml has the proofs of checkpoints.
  *
  * Time has one step, at any point of a run, so a moment is early or late. A copy that claims to be current as of a late
@@ -31,6 +31,7 @@ byte stored, confirmed, released, acknowledged;    /* the slots from released up
 /* The copy. Each write that was acknowledged before knownAsOf is in a slot below nextSlot. */
 byte applied, nextSlot, needed;    /* needed: the last position that may have been acknowledged early */
 bool knownAsOf, proofLate;
+byte freeLate = OPEN;    /* a slot that was still free at a late moment */
 
 /* What an outside observer knows. */
 byte owed, lastOwnRecord, ownRecords;    /* a bit for each position */
@@ -73,11 +74,12 @@ active proctype Successor() {
 }
 
 active proctype Watch() {
-  bool askedAt, ackedLate;
+  bool askedAt, ackedLate, afar;
   byte published, last, slots, n;
+  if :: afar = true :: skip fi;
   do
   /* The copy asks the writer, which may have been deposed, and whose answer may be late or never come. */
-  :: askedAt = late;
+  :: atomic { !afar -> askedAt = late }
      atomic {
        checkpoint < FIRST_OF_SUCCESSOR;
        published = checkpoint; last = acknowledged; ackedLate = owed <= checkpoint;
@@ -120,6 +122,17 @@ active proctype Watch() {
        fi;
        n = 0; askedAt = false
      }
+  /* Or, in another region, it only finds some later slot free, and then reads the head. An early look would show nothing. */
+  :: atomic { afar && late && freeLate == OPEN -> select(n : 0 .. SLOTS); askedAt = slot[n] == FREE; n = (askedAt -> n : 0) }
+     atomic {
+       if
+#ifndef BREAK_TRIMMED_SLOT_IS_FREE
+       :: logStart > n
+#endif
+       :: else -> freeLate = (askedAt -> n : freeLate)
+       fi;
+       n = 0; askedAt = false
+     }
   od
 }
 
@@ -134,6 +147,11 @@ active proctype Copy() {
 #endif
        nextSlot = logStart
      }
+#ifdef BREAK_FREE_SLOT_COUNTS_AT_ONCE
+  :: atomic { freeLate != OPEN -> knownAsOf = true; freeLate = OPEN }
+#else
+  :: atomic { nextSlot >= freeLate -> knownAsOf = true; freeLate = OPEN }
+#endif
   :: atomic {    /* a search */
 #ifndef BREAK_NO_PROOF_OF_CHECKPOINT
        proofLate;

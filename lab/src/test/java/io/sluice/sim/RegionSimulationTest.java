@@ -1,6 +1,5 @@
 package io.sluice.sim;
 
-import io.sluice.cluster.NodeStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -8,14 +7,17 @@ import io.sluice.catalog.Attachment;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Region;
+import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Keys;
 import io.sluice.json.Json;
 import io.sluice.write.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -68,9 +70,13 @@ final class RegionSimulationTest {
     }
 
     private void forEachSeed(Consumer<RegionSimulation> story) {
+        forEachSeed(seed -> seed % 3 == 0 ? 4_000 : 1_000, story);
+    }
+
+    private void forEachSeed(LongUnaryOperator refreshMillis, Consumer<RegionSimulation> story) {
         Seeds.of(COUNT).forEach(seed -> {
             try (RegionSimulation sim =
-                    new RegionSimulation(seed, directory.resolve("" + seed), seed % 3 == 0 ? 4_000 : 1_000)) {
+                    new RegionSimulation(seed, directory.resolve("" + seed), refreshMillis.applyAsLong(seed))) {
                 story.accept(sim);
             } catch (AssertionError | RuntimeException | IOException e) {
                 throw new AssertionError("replay with -Dsim.count=1 -Dsim.first=" + seed + ": " + e, e);
@@ -146,6 +152,28 @@ final class RegionSimulationTest {
                             .completeAtMillis())
                     .isBetween(cutAt - 1_500, cutAt);
         }
+    }
+
+    @Test
+    void aBusyLeadersLogIsPassedOverAndAForcedPromotionStillSaysWhatItHas() {
+        forEachSeed(_ -> 1_000, sim -> {
+            sim.setLoad(1);
+            sim.follow(sim.west, false);
+            sim.runFor(8_000);
+            List<String> asked = new ArrayList<>();
+            sim.west.nodes.forEach(node -> node.linkFaults.refused = key -> !asked.add(key));
+            sim.runFor(10_000 + sim.world.random().nextLong(1_000));
+            assertThat(asked.stream().filter(key -> key.contains("/log/")).count())
+                    .isLessThan(2
+                            * asked.stream()
+                                    .filter(key -> key.contains("/packs/"))
+                                    .count());
+            long cutAt = sim.world.now();
+            sim.west.cutLink(60_000);
+            sim.runFor(4_000);
+            sim.promote(sim.west, true);
+            assertThat(sim.west.promotion().completeAtMillis()).isBetween(cutAt - 3_000, cutAt);
+        });
     }
 
     @Test

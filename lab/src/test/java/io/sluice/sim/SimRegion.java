@@ -103,6 +103,10 @@ final class SimRegion {
         return index == null || index.region() == null ? null : index.region().role();
     }
 
+    Region.Promotion promotion() {
+        return stored().indices().get(INDEX).region().promotion();
+    }
+
     List<String> keys(String part) {
         return bucket.objects().keySet().stream()
                 .filter(key -> key.contains(part))

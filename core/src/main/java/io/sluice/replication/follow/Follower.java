@@ -52,9 +52,9 @@ public final class Follower {
     private static final long OVERLAPPING_READS_MILLIS = 1_500;
 
     /** No hints come from another region, so reads are how its checkpoints are found. Each of a sealed head also reads the owner records. */
-    private static final long LEADER_POLL_MILLIS = 200;
+    private static final long LEADER_POLL_MILLIS = 400;
 
-    private static final long SPARING_POLL_MILLIS = 700;
+    private static final long SPARING_POLL_MILLIS = 800;
 
     private final NodeContext node;
     private final Consumer<String> onSealed;
@@ -264,6 +264,7 @@ public final class Follower {
             Head.Entry entry = copy.entryIn(head);
             if (entry != null) copy.onEntry(head, entry);
         }
+        logWatch.onHead(head);
         if (head.sealed()) lastSealed = head.writer();
         if (head.sealed()) onSealed.accept(head.writer());
     }

@@ -67,8 +67,7 @@ final class LogScan {
      */
     int readFor(List<Copy> needy, int expected) {
         int found = 0;
-        Requests requests = node.bucket()
-                .requests(Priority.URGENT, () -> needy.stream().anyMatch(copy -> nextSlot(copy) != NOT_IN_THIS_LOG));
+        Requests requests = requestsFor(needy);
         Deque<CompletableFuture<Found>> reads = new ArrayDeque<>();
         try {
             long slot = firstNeeded(needy, 0);
@@ -92,9 +91,31 @@ final class LogScan {
         return Math.max(0, found - 1);
     }
 
+    /** Tells the copies if the slot is still free. Returns false if it is taken. */
+    boolean probe(long slot) {
+        Requests requests = requestsFor(copies);
+        try {
+            Moment sentAt = Moment.now(node.fibers());
+            if (requests.get(Keys.log(writer, slot)) != null) return false;
+            if (mayBeDeleted(requests, slot)) return true;
+            for (Copy copy : copies) {
+                if (nextSlot(copy) != NOT_IN_THIS_LOG) copy.unseen().onFreeSlot(slot, sentAt);
+            }
+        } catch (CancellationException | CorruptDataException _) {
+            // The copies have moved on, or the head is damaged, which its readers report.
+        }
+        return true;
+    }
+
+    private Requests requestsFor(List<Copy> needy) {
+        return node.bucket()
+                .requests(Priority.URGENT, () -> needy.stream().anyMatch(copy -> nextSlot(copy) != NOT_IN_THIS_LOG));
+    }
+
     /** A leader's log is read in rounds. A read that was sent later than one which finds the end might fetch a slot in vain. */
     private int window(int found, int expected, int underWay) {
-        if (node.importHost() == null) return Math.min(MAX_READS, 1 + found / SLOTS_PER_READ_AHEAD);
+        if (node.importHost() == null || node.bucket().budget().wasRefusedLately())
+            return Math.min(MAX_READS, 1 + found / SLOTS_PER_READ_AHEAD);
         return underWay > 0 ? 0 : Math.min(MAX_READS_OF_A_LEADER, 1 + Math.max(found, expected + expected / 4));
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.replication.follow;
 
+import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.Owner;
 import io.sluice.id.ShardId;
@@ -39,10 +40,10 @@ final class LogWatch {
     private static final long ANSWER_PATIENCE_MILLIS = 500;
 
     /** An ordinary failover is over by then, and a longer one leaves 6 s for the reading before a copy would refuse. */
-    private static final long READ_LOG_AFTER_MILLIS = 3_000;
+    static final long READ_LOG_AFTER_MILLIS = 3_000;
 
-    /** No writer of another region can be asked, so its log is read all the time. */
-    private static final long LEADERS_LOG_EVERY_MILLIS = 500;
+    /** No writer of another region can be asked, so its log is watched all the time. */
+    private static final long LEADERS_LOG_EVERY_MILLIS = 250;
 
     private final NodeContext node;
     private final Collection<Copy> copies;
@@ -50,9 +51,7 @@ final class LogWatch {
     private final Set<Copy> inNewTerms = new LinkedHashSet<>();
     private final Signal wake;
     private final Set<String> scanning = new HashSet<>();
-
-    /** How many slots the last reading of each leader's log has found. */
-    private final Map<String, Integer> lastFound = new HashMap<>();
+    private final Map<String, LeadersLog> leadersLogs = new HashMap<>();
 
     /** @param copies a view of all on this node */
     LogWatch(NodeContext node, Collection<Copy> copies, Function<ShardId, @Nullable Copy> copyOf) {
@@ -68,14 +67,19 @@ final class LogWatch {
         wake.raise();
     }
 
+    void onHead(Head head) {
+        LeadersLog log = leadersLogs.get(head.writer());
+        if (log != null && log.onStart(head.logStart())) wake.raise();
+    }
+
     void run() {
         boolean ofLeader = node.importHost() != null;
         long allDueAt = 0;
         while (true) {
             if (ofLeader) {
                 SortedMap<String, List<Copy>> byWriter = byWriter(copies);
-                byWriter.forEach((writer, group) -> node.fibers().start(() -> readLeadersLog(writer, group)));
-                lastFound.keySet().retainAll(byWriter.keySet());
+                byWriter.forEach((writer, group) -> node.fibers().start(() -> tend(writer, group)));
+                leadersLogs.keySet().retainAll(byWriter.keySet());
                 allDueAt = node.now() + LEADERS_LOG_EVERY_MILLIS;
             } else {
                 boolean all = node.now() >= allDueAt;
@@ -104,13 +108,8 @@ final class LogWatch {
         return byWriter;
     }
 
-    private void readLeadersLog(String writer, List<Copy> group) {
-        if (!scanning.add(writer)) return;
-        try {
-            lastFound.put(writer, new LogScan(node, writer, group).readFor(group, lastFound.getOrDefault(writer, 0)));
-        } finally {
-            scanning.remove(writer);
-        }
+    private void tend(String writer, List<Copy> group) {
+        leadersLogs.computeIfAbsent(writer, _ -> new LeadersLog(node, writer)).tend(group);
     }
 
     private void watch(String writer, List<Copy> group, boolean all) {

@@ -8,6 +8,8 @@ import io.sluice.runtime.Moment;
 import io.sluice.shard.Freshness;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,9 @@ final class UnseenWrites {
 
     /** The slots that may hold acknowledged writes beyond {@link #known}, or null if there can be none. */
     private Owner.@Nullable LogRange unread;
+
+    /** Some of those slots, each with a moment after which it was still free. */
+    private final NavigableMap<Long, Moment> freeSlots = new TreeMap<>();
 
     private volatile Moment currentAsOf;
 
@@ -131,6 +136,7 @@ final class UnseenWrites {
         boolean newTerm = checkpoint.term() > term();
         if (newTerm) {
             pending.clear();
+            freeSlots.clear();
             known = new Position(checkpoint, -1);
             add(longAgo, shortestInterval());
             doubtedSeqNo = -1;
@@ -181,6 +187,13 @@ final class UnseenWrites {
         if (sealed) unread = null;
     }
 
+    /** A later slot was free at some time after {@code readAt}. Writes are acknowledged in the log's order, so all from before are in earlier ones. */
+    void onFreeSlot(long slot, Moment readAt) {
+        if (unread == null || unread.to() != OPEN) return;
+        freeSlots.put(slot, readAt);
+        setUnread(unread);
+    }
+
     /**
      * A record does not say which interval it had, so one from just after a raise counts as one from before. Its primary may be in no
      * hurry, and must be asked to publish it. Returns the last such write since the previous call, or -1.
@@ -227,6 +240,8 @@ final class UnseenWrites {
 
     private void setUnread(Owner.@Nullable LogRange log) {
         unread = log == null || log.from() >= log.to() ? null : log;
+        while (unread != null && !freeSlots.isEmpty() && freeSlots.firstKey() <= unread.from())
+            knownAsOf = knownAsOf.orYounger(freeSlots.pollFirstEntry().getValue());
     }
 
     private void learn(CheckpointId checkpoint, long seqNo, Moment acknowledgedAfter, long interval) {

@@ -21,7 +21,10 @@ final class RegionWait {
     /** A follower must fetch a merge, store it and pass it to its replicas at this speed. */
     private static final long SLOWEST_BYTES_PER_MILLI = 10_000;
 
-    private static final long POLL_MILLIS = 500;
+    /** Every shard may be waiting at once, so each looks this often at most, and less often the longer it has waited. */
+    private static final long POLL_MILLIS = 1_000;
+
+    private static final int WAIT_PER_POLL = 3;
 
     private final NodeContext node;
     private final BooleanSupplier wanted;
@@ -34,9 +37,12 @@ final class RegionWait {
 
     void await(String key, long bytes, long pendingSince) {
         long deadline = node.now() + 2 * NOTICE_MILLIS + bytes / SLOWEST_BYTES_PER_MILLI;
-        Requests requests = node.bucket().requests(Priority.URGENT, wanted).givingUp((_, _) -> node.now() >= deadline);
+        Requests requests = node.bucket().requests(Priority.MERGE, wanted).givingUp((_, _) -> node.now() >= deadline);
         boolean begun = false;
         try {
+            // No follower is quicker.
+            if (node.now() >= silentUntil)
+                node.fibers().sleep(Math.max(0, pendingSince + 2 * POLL_MILLIS - node.now()));
             while (wanted.getAsBoolean() && node.now() < deadline) {
                 MergeReceipt receipt = MergeReceipt.read(requests, key);
                 begun |= receipt != null;
@@ -45,7 +51,8 @@ final class RegionWait {
                     silentUntil = node.now() + SILENT_MILLIS;
                     return;
                 }
-                node.fibers().sleep(POLL_MILLIS);
+                long gap = begun ? Math.max(POLL_MILLIS, (node.now() - pendingSince) / WAIT_PER_POLL) : POLL_MILLIS;
+                node.fibers().sleep(Math.clamp(deadline - node.now(), 0, gap));
             }
         } catch (BlobException _) {
             // The merge goes ahead without it.
