@@ -20,7 +20,13 @@ I expected a merge with `expunge_deletes_allowed: 0` to be enough. A shard of 10
 | Retrain at each expunge | Every segment holds the old dictionary, so all must be rewritten. That is a rebuild's cost, without its pacing or its progress |
 | No dictionary | [Values that are packed singly need one](stored-fields.md) |
 
-None of those was built. The manual prescribes the rebuild, which also drops the history, and allows the merge for shards that never had a dictionary.
+None of those was built. The manual prescribes the rebuild, which also drops the history.
+
+## Shared objects keep it too
+
+At first the manual also allowed the merge, for shards that never had a dictionary. The independent check of 0.6.0 broke that with three documents. Files that leave a pack together share one object. The merge rewrites only the segment with the delete, and the object stays for as long as another of its segments lives. Our test had erased at once, before anything had left its pack.
+
+We could have moved the live files out of each object that has a dead segment. That costs every quiet shard uploads after each merge, or needs an order that survives a failover. And it would have mended the second of two leaks that we had not foreseen, in a procedure whose condition, that no shard *ever* had 100,000 documents, a user cannot check. So that procedure is gone. A rebuild of such a small index takes seconds, and leaves no object of the old one. `ErasureIT` now erases both before and after the files have moved.
 
 ## The bucket
 

@@ -33,7 +33,7 @@ final class ErasureIT {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void nothingOfThePersonIsLeft(boolean byRebuild) throws IOException {
+    void nothingOfThePersonIsLeft(boolean movedOutOfPacks) throws IOException {
         List<String> steps = Pattern.compile("(?s)```sh\n(.*?)```")
                 .matcher(Files.readString(Path.of("docs/operate/erasure.md")))
                 .results()
@@ -58,12 +58,16 @@ final class ErasureIT {
 
         try (var store = new S3BlobStore(TestSettings.unsecured(List.of(URI.create(cluster.url("store"))), "test"))) {
             assertThat(keys(store)).anyMatch(key -> namesThePerson(store, key));
+            if (movedOutOfPacks) {
+                eventually(() -> assertThat(keys(store))
+                        .anyMatch(key -> key.matches("shards/.*/segments/.*") && namesThePerson(store, key)));
+            }
             assertThat(filesThatNameThePerson()).isNotEmpty();
             List<String> earlier = keys(store).stream()
                     .filter(HOLDS_DOCUMENTS.asMatchPredicate())
                     .toList();
 
-            for (int step : new int[] {0, byRebuild ? 1 : 2, 3}) HistoryIT.shell(steps.get(step), cluster);
+            for (String step : steps) HistoryIT.shell(step, cluster);
 
             eventually(() -> assertThat(keys(store))
                     .doesNotContainAnyElementsOf(earlier)
