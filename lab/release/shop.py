@@ -34,7 +34,8 @@ class Shop(Traffic):
             "--nodes=4",
             "--zones=2",
             SHORT_GRACE,
-            QUICK_COMPILER,
+            # Small segments then take the paths and caches of large ones.
+            QUICK_COMPILER + " -Dsluice.search.eager=true",
             *options,
         ) as regions:
             yield regions
@@ -70,7 +71,6 @@ class Shop(Traffic):
         self.repeat(self.publish, 6, 3)
         self.erasure = Erasure(self)
         self.erasure.erase()
-        self.repeat(self.operate, 2)
 
     def finish(self):
         """By now the west must have what the operator stored last."""
@@ -183,9 +183,12 @@ class Shop(Traffic):
     # Acts
 
     def calm(self):
+        """The operator begins only after this, so that the index still has six shards."""
         start = time.monotonic()
         time.sleep(10)
         self.record.add("calm", start=start)
+        self.alone()
+        self.repeat(self.operate, 2)
 
     def alone(self):
         """One client writes without a pause, so the log keeps no beat. Its primary is killed, wiped or paused."""
