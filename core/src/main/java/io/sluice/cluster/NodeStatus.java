@@ -8,6 +8,7 @@ import io.sluice.schema.Tag;
 import io.sluice.shard.Freshness;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -46,7 +47,7 @@ public record NodeStatus(
                 problems);
     }
 
-    /** The same, as far as it is about those indices. Its lists must be in the order of shards, as a node makes them. */
+    /** The same, as far as health needs it for those indices. Its lists must be in the order of shards, as a node makes them. */
     public NodeStatus narrowedTo(Set<String> uuids) {
         return new NodeStatus(
                 storeFailingMillis,
@@ -57,7 +58,7 @@ public record NodeStatus(
                 ofIndices(uuids, storedShards, shard -> shard),
                 ofIndices(uuids, copies, CopyStatus::shard),
                 ofIndices(uuids, primaries, PrimaryStatus::shard),
-                load,
+                new NodeLoad(load.warm(), List.of(), load.processors(), Map.of()),
                 problems);
     }
 
