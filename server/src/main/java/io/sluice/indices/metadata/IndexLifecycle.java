@@ -36,7 +36,10 @@ import java.util.function.UnaryOperator;
 
 /** Creates indices, on request or on a first write, and waits until they can be used. */
 public final class IndexLifecycle implements IndexCreator {
-    private static final int MAX_SHARDS_PER_NODE = 1000;
+    /** One node in four writes them all, at about 120 KB of heap each. So it gives them some three fifths of its heap at most. */
+    private static final long MAX_SHARDS_PER_NODE =
+            Math.clamp(Runtime.getRuntime().maxMemory() / (800 << 10), 1_000, 2_500);
+
     private static final int MAX_AUTO_CREATIONS = 64;
 
     private final SecureRandom random = new SecureRandom();
@@ -230,7 +233,7 @@ public final class IndexLifecycle implements IndexCreator {
     }
 
     private void checkRoom(Catalog catalog, IndexMetadata index) {
-        int limit = MAX_SHARDS_PER_NODE * Math.max(1, cluster.layout().nodes().size());
+        long limit = MAX_SHARDS_PER_NODE * Math.max(1, cluster.layout().nodes().size());
         long open = catalog.shardCount();
         if (open + index.shards() > limit) {
             throw new SluiceException(
