@@ -156,9 +156,10 @@ final class Group {
                                 node -> -count(shards, shard -> follows(shard, node) && node.keepsUpWith(shard)))
                         .thenComparingLong(node ->
                                 shards.stream().mapToLong(node::bytesBehind).sum())
+                        // After a restart of all nothing serves yet, and a writer must fetch each shard that it lacks.
+                        .thenComparingInt(node -> -count(shards, shard -> node.serves(shard) || node.stores(shard)))
                         .thenComparing(node -> node.isCold(nowMillis))
                         .thenComparing(node -> node.controller)
-                        .thenComparingInt(node -> -count(shards, node::stores))
                         .thenComparingInt(node -> membersIn(node.zone))
                         .thenComparing(node -> node.name))
                 .orElse(null);

@@ -398,6 +398,19 @@ class FailoverTest {
     }
 
     @Test
+    void afterAFullRestartTheOnlyNodeWithEveryShardWritesThemEvenIfItIsTheController() {
+        var small = new PlannedCluster(4, 3).index("a", 12, 1);
+        String holder = small.writers().iterator().next();
+        int downloads = small.bucket.downloads;
+        small.stopAll(holder);
+        for (int i = 0; i < 4; i++) small.start(name(i));
+        small.run(Duration.ofSeconds(5));
+        small.settle().assertHealthy();
+        assertThat(small.writers()).containsExactly(holder);
+        assertThat(small.bucket.downloads).isEqualTo(downloads);
+    }
+
+    @Test
     void withEveryDiskWipedShardsArePlacedAfreshInHigherTerms() {
         cluster.stopAll(name(7));
         cluster.disks.clear();
