@@ -45,6 +45,7 @@ public final class BucketCatalog {
     private final Bucket bucket;
     private final List<Consumer<Catalog>> listeners = new CopyOnWriteArrayList<>();
     private final Signal readAsked;
+    private final Signal hurry;
     private final CatalogTurns turns;
     private volatile Catalog current;
     private volatile Moment provenAt;
@@ -68,6 +69,7 @@ public final class BucketCatalog {
         this.fibers = fibers;
         this.bucket = bucket;
         this.readAsked = new Signal(fibers);
+        this.hurry = new Signal(fibers);
         this.turns = new CatalogTurns(fibers);
         this.provenAt = Moment.now(fibers);
         Catalog empty = Catalog.empty(fibers.random());
@@ -125,8 +127,14 @@ public final class BucketCatalog {
                 read.completeExceptionally(e);
             }
             readingSince = null;
-            fibers.sleep(bucket.budget().wasRefusedLately() ? THROTTLED_READ_GAP_MILLIS : MIN_READ_GAP_MILLIS);
+            fibers.sleep(MIN_READ_GAP_MILLIS);
+            if (bucket.budget().wasRefusedLately()) hurry.await(THROTTLED_READ_GAP_MILLIS - MIN_READ_GAP_MILLIS);
         }
+    }
+
+    /** Lets the next read go without the pause that throttling puts before it. For fibers only. */
+    void hurryOnce() {
+        hurry.raise();
     }
 
     /** Returns a catalog that was the latest at some instant after this call. For fibers only. */

@@ -236,6 +236,8 @@ public final class SharedCatalog implements CatalogService {
     }
 
     private void catchUp(long join) {
+        // Its requests wait until it has caught up, and each change of controller brings every node here.
+        stored.hurryOnce();
         while (joins.get() == join) {
             try {
                 stored.refresh();

@@ -2,6 +2,7 @@ package io.sluice.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.id.ShardId;
@@ -13,6 +14,7 @@ import io.sluice.sim.SimStore;
 import io.sluice.sim.World;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** What a node may conclude about changes of the catalog from what it knows of its membership. */
@@ -70,6 +72,23 @@ final class FootingTest {
         world.runFor(2_000);
         returning.onJoined();
         assertThat(world.runUntil(returning::hearsOfChanges, 10_000)).isFalse();
+    }
+
+    /** Every node joins a new controller, and its searches wait until it has caught up. */
+    @Test
+    void aNodeThatWasThrottledLatelyCatchesUpWithoutItsPauseBetweenReads() {
+        SharedCatalog node = share("node", List.of());
+        AtomicBoolean refused = new AtomicBoolean();
+        faults.fixedMillis = 20;
+        faults.refused = key -> {
+            if (refused.getAndSet(true)) return false;
+            throw new BlobException(BlobException.Kind.THROTTLED, key, null);
+        };
+        assertThat(world.runUntil(node.refresh()::isDone, 5_000)).isTrue();
+        assertThat(world.runUntil(node.refresh()::isDone, 300)).isFalse();
+
+        node.onJoined();
+        assertThat(world.runUntil(node::hearsOfChanges, 100)).isTrue();
     }
 
     private CatalogService.Change change(SharedCatalog node) {
