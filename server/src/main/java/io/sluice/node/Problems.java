@@ -39,7 +39,24 @@ record Problems(
     private static final Set<StoreRequest.Verb> FOR_FILES =
             EnumSet.of(StoreRequest.Verb.GET, StoreRequest.Verb.PUT, StoreRequest.Verb.UPLOAD);
 
-    List<Problem> of(Replication replication) {
+    /** Those of its primaries, which take a pass over all of them. */
+    List<Problem> ofPrimaries(Replication replication) {
+        List<Problem> problems = new ArrayList<>();
+        String writeRefusal = replication.writeRefusal();
+        if (writeRefusal != null) problems.add(new Problem(writeRefusal, false, false));
+        nearDocumentLimit.get().forEach((shard, docs) -> {
+            String name = namesOf(List.of(shard));
+            if (!name.isEmpty())
+                problems.add(new Problem(
+                        "%s has %,d documents, counting nested objects and deleted documents, and takes none past %,d. Split the index"
+                                .formatted(name, docs, DocumentLimit.forWrites()),
+                        false,
+                        false));
+        });
+        return problems;
+    }
+
+    List<Problem> of(Replication replication, List<Problem> ofPrimaries) {
         List<Problem> problems = new ArrayList<>();
         String unsafe = store.unsafe();
         if (unsafe != null) problems.add(new Problem(unsafe, true, true));
@@ -59,21 +76,11 @@ record Problems(
                         false,
                         false,
                         index.shardIds())));
-        String writeRefusal = replication.writeRefusal();
-        if (writeRefusal != null) problems.add(new Problem(writeRefusal, false, false));
+        problems.addAll(ofPrimaries);
         String hung = diskWatchdog.problem();
         if (hung != null) problems.add(Problem.hungDisk(hung));
         String filling = headroom.problem();
         if (filling != null) problems.add(new Problem(filling, false, false));
-        nearDocumentLimit.get().forEach((shard, docs) -> {
-            String name = namesOf(List.of(shard));
-            if (!name.isEmpty())
-                problems.add(new Problem(
-                        "%s has %,d documents, counting nested objects and deleted documents, and takes none past %,d. Split the index"
-                                .formatted(name, docs, DocumentLimit.forWrites()),
-                        false,
-                        false));
-        });
         String noRoom = room.problem();
         if (noRoom != null) problems.add(new Problem(noRoom, false, false));
         String noHeap = segments.problem();

@@ -79,6 +79,7 @@ final class StatusCache {
 
     void keepCurrent(Replication replication, LoadWatch load, Runnable tellController) {
         long listsDueAt = 0;
+        List<NodeStatus.Problem> ofPrimaries = List.of();
         while (true) {
             changed.await(Math.clamp(
                     Passes.USUAL.routineGapMillis(current.copies().size(), 0) / 3,
@@ -91,7 +92,10 @@ final class StatusCache {
             boolean lists = tell || fibers.millis() >= listsDueAt;
             List<NodeStatus.CopyStatus> copies = lists ? replication.copies() : current.copies();
             List<NodeStatus.PrimaryStatus> primaries = lists ? replication.primaries() : current.primaries();
-            if (lists) listsDueAt = fibers.millis() + gapBetweenLists(copies.size());
+            if (lists) {
+                listsDueAt = fibers.millis() + gapBetweenLists(copies.size());
+                ofPrimaries = problems.ofPrimaries(replication);
+            }
             current = new NodeStatus(
                     store.failingMillis(),
                     now.freeBytes(),
@@ -102,7 +106,7 @@ final class StatusCache {
                     copies,
                     primaries,
                     lists ? load.given(copies, primaries) : current.load(),
-                    problems.of(replication));
+                    problems.of(replication, ofPrimaries));
             if (!tell) continue;
             tellController.run();
             fibers.sleep(Math.max(MIN_GAP_MILLIS, Passes.USUAL.urgentGapMillis(copies.size())));
