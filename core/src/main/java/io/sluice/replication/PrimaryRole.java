@@ -246,7 +246,7 @@ final class PrimaryRole implements Takeover.Order {
             return Objects.requireNonNull(claimant)
                     .hold(new WonTerm(shard, owner.term(), owner.base(), base, copy.storage(), log), opened -> {
                         primaryTerm = opened;
-                        opened.whenActive(() -> turns.end(shard));
+                        opened.watchStart(() -> turns.share(shard), () -> turns.end(shard));
                         onLayout();
                     });
         } finally {

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class ShardTurns {
     private static final int MOST_AT_ONCE = 128;
 
+    /** With those that only wait for a request which they share. That takes most of a takeover's time, and no processor. */
+    private static final int MOST_WITH_SHARING = 3 * MOST_AT_ONCE;
+
     /** So few leave the processors to those that are awaited. They are also the first to go, before anybody has asked. */
     private static final int MOST_BESIDE_AWAITED = 24;
 
@@ -45,6 +48,7 @@ public final class ShardTurns {
     private final SequencedSet<ShardId> awaited = new LinkedHashSet<>();
     private final SequencedMap<ShardId, Long> begunAt = new LinkedHashMap<>();
     private final Set<ShardId> awaitedUnderWay = new HashSet<>();
+    private final Set<ShardId> sharing = new HashSet<>();
     private boolean dealing;
     private int room;
     private long dealt;
@@ -79,14 +83,24 @@ public final class ShardTurns {
         else if (unfinished.contains(shard) && awaited.add(shard)) wake.raise();
     }
 
+    /** All that is left of its work is to wait for requests that it shares with other shards. */
+    public void share(ShardId shard) {
+        if (begunAt.containsKey(shard)) sharing.add(shard);
+    }
+
     /** The work is done, or is no longer wanted. */
     public void end(ShardId shard) {
         unfinished.remove(shard);
         awaited.remove(shard);
-        if (begunAt.remove(shard) != null) room = Math.min(MOST_AT_ONCE, room + 2);
-        awaitedUnderWay.remove(shard);
+        if (forgetTurn(shard)) room = Math.min(MOST_AT_ONCE, room + 2);
         CompletableFuture<Boolean> turn = waiting.remove(shard);
         if (turn != null) turn.complete(false);
+    }
+
+    private boolean forgetTurn(ShardId shard) {
+        awaitedUnderWay.remove(shard);
+        sharing.remove(shard);
+        return begunAt.remove(shard) != null;
     }
 
     /** It grows while the line moves. */
@@ -110,7 +124,7 @@ public final class ShardTurns {
         while (!waiting.isEmpty()) {
             long now = fibers.millis();
             while (!begunAt.isEmpty() && now - begunAt.firstEntry().getValue() >= LONGEST_TURN_MILLIS)
-                awaitedUnderWay.remove(begunAt.pollFirstEntry().getKey());
+                forgetTurn(begunAt.firstEntry().getKey());
             for (ShardId next = next(credit); next != null; next = next(credit)) {
                 credit = Math.max(0, credit - 1);
                 begunAt.put(next, now);
@@ -133,7 +147,9 @@ public final class ShardTurns {
             if (waiting.containsKey(shard)) return awaitedUnderWay.size() < MOST_AT_ONCE ? shard : null;
         }
         int others = begunAt.size() - awaitedUnderWay.size();
-        boolean hasRoom = others < passes.shardsWorth(awaitedUnderWay.isEmpty() ? room : MOST_BESIDE_AWAITED);
+        boolean hasRoom = awaitedUnderWay.isEmpty()
+                ? others - sharing.size() < passes.shardsWorth(room) && others < passes.shardsWorth(MOST_WITH_SHARING)
+                : others < passes.shardsWorth(MOST_BESIDE_AWAITED);
         return hasRoom && credit >= 1 ? waiting.firstEntry().getKey() : null;
     }
 }

@@ -103,7 +103,7 @@ final class TakeoverTurnsTest {
     }
 
     private SimNode start(String name) {
-        var settings = new SimNode.Settings(1_000, 60_000, 1 << 20, 1 << 20, 1 << 20, new Passes(30));
+        var settings = new SimNode.Settings(1_000, 60_000, 1 << 20, 1 << 20, 1 << 20, new Passes(60));
         var node = new SimNode(world, name, settings, bucket, network, promises, _ -> false);
         nodes.add(node);
         return node;

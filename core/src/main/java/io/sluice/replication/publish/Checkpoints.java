@@ -200,8 +200,16 @@ final class Checkpoints {
                 || (Keys.isPack(published.pointer().slice().key()) && publishedAt <= tooOldForPack());
     }
 
+    boolean hasFilesToMove() {
+        return !dueToMove().isEmpty();
+    }
+
+    private List<IndexFile> dueToMove() {
+        return moving ? List.of() : places.dueToMove(node.now(), node.cleanupGraceMillis());
+    }
+
     private List<IndexFile> movingWithManifest() {
-        List<IndexFile> due = places.dueToMove(node.now(), node.cleanupGraceMillis());
+        List<IndexFile> due = dueToMove();
         return IndexFile.totalLength(due) <= Math.min(MOVED_WITH_MANIFEST_BYTES, node.packBytes() / 8)
                 ? due
                 : List.of();
@@ -209,7 +217,7 @@ final class Checkpoints {
 
     /** Starts to store again, under the shard, the files that have stayed in packs for long. */
     void moveOutOfPacks(PinnedCapture current) {
-        List<IndexFile> files = moving ? List.of() : places.dueToMove(node.now(), node.cleanupGraceMillis());
+        List<IndexFile> files = dueToMove();
         if (files.isEmpty()) return;
         moving = true;
         current.retain();

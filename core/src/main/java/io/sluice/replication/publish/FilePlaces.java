@@ -61,6 +61,7 @@ final class FilePlaces {
 
     /** While new files keep coming, merges replace most of those in packs if they are given the time. */
     List<IndexFile> dueToMove(long now, long graceMillis) {
+        if (keys().noneMatch(Keys::isPack)) return List.of();
         boolean busy = !inPacksSince(now).equals(inPacksSince(now - graceMillis));
         long patience = (busy ? GRACES_WHILE_BUSY : GRACES_AT_REST) * graceMillis;
         if (inPacksSince(now - patience).isEmpty()) return List.of();

@@ -12,6 +12,7 @@ import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.Acknowledged;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
 import io.sluice.runtime.Signal;
 import io.sluice.runtime.Trace;
@@ -80,7 +81,9 @@ public final class PrimaryTerm {
     private NodeStatus.PrimaryState state = NodeStatus.PrimaryState.TAKING_OVER;
     private @Nullable PinnedCapture capture;
     private volatile BooleanSupplier busy = () -> false;
+    private BooleanSupplier primaryChanged = () -> false;
     private Runnable tellPrimaryOfCheckpoint = () -> {};
+    private Runnable onFirstCapture = () -> {};
     private Runnable onActive = () -> {};
     private Supplier<@Nullable LeaderProof> leaderProof = () -> null;
     private volatile boolean hurried;
@@ -112,8 +115,10 @@ public final class PrimaryTerm {
         this.history = new HistoryKeeper(node, writer, this, shard, term);
     }
 
-    public void whenActive(Runnable listener) {
-        onActive = listener;
+    /** The first is told once its first checkpoint is captured, and the second once that is published. */
+    public void watchStart(Runnable captured, Runnable active) {
+        onFirstCapture = captured;
+        onActive = active;
     }
 
     /** Stops writes, publishes a final checkpoint marked as released, and ends. */
@@ -180,11 +185,13 @@ public final class PrimaryTerm {
     /** Runs the whole primary term. It returns after a release, and throws {@link CancellationException} when deposed. */
     void run(Primary primary) {
         busy = primary::isBusy;
+        primaryChanged = primary::changed;
         tellPrimaryOfCheckpoint = primary::onPublishing;
         leaderProof = primary::leaderProof;
         try {
             history.awaitOpen();
             capture(primary);
+            onFirstCapture.run();
             // The writes that have waited are then applied and logged while the first checkpoint is on its way.
             if (!history.needsFirstCheckpoint()) primary.startWrites();
             publishCapture();
@@ -212,7 +219,7 @@ public final class PrimaryTerm {
     }
 
     private void serveOneRound(Primary primary) {
-        boolean rested = restIfIdle(primary, node.passes().idleGapMillis(writer.shardCount(), 0));
+        boolean rested = restIfIdle(Fibers.FOREVER);
         long due = nextRefreshAt();
         if (!rested) wake.await(Math.min(due - node.now(), CHORES_EVERY_MILLIS));
         checkRunning();
@@ -221,7 +228,7 @@ public final class PrimaryTerm {
         boolean departing = preparation.isPlanned();
         boolean refresh = forced || hurried || node.now() >= due || writer.log().isPinnedBy(shard);
         if (refresh) hurried = false;
-        boolean changed = hasChanged(primary);
+        boolean changed = hasChanged();
         if (refresh && changed) {
             publishChanges(primary);
         } else {
@@ -230,7 +237,7 @@ public final class PrimaryTerm {
             if (forced) node.fibers().await(writer.log().confirm());
             if (!changed && checkpoints.pinsOldObjects()) {
                 checkpoints.stageAlone(Objects.requireNonNull(capture).commitPoint(), whenStuck());
-                if (!forced) restIfIdle(primary, SHARED_HEAD_MILLIS);
+                if (!forced) restIfIdle(SHARED_HEAD_MILLIS);
                 if (checkpoints.hasUnpublished()) writer.publisher().awaitNextCheckpoint(this);
                 // The rest may have taken a signal that was meant for the next round.
                 wake.raise();
@@ -242,20 +249,18 @@ public final class PrimaryTerm {
         history.review();
     }
 
-    private boolean hasChanged(Primary primary) {
-        return primary.changed()
+    private boolean hasChanged() {
+        return primaryChanged.getAsBoolean()
                 || writer.log().mark(shard) != null
                 || checkpoints.merges().awaitsCapture();
     }
 
     /** Among thousands, a shard with nothing to publish sleeps through its refreshes. Its next write wakes it. */
-    private boolean restIfIdle(Primary primary, long millis) {
-        if (!node.passes().areMany(writer.shardCount())
-                || preparation.isPlanned()
-                || checkpoints.merges().inFlight() > 0) return false;
+    private boolean restIfIdle(long millis) {
+        if (mustStayAwake() || !writer.resting().allowRest()) return false;
         // Set before the look, so that a write which the look misses sees it.
         resting = true;
-        boolean idle = !hasChanged(primary);
+        boolean idle = !hasChanged();
         if (idle) {
             wake.await(millis);
             // Or the write would be published at once, in a pack of its own.
@@ -263,6 +268,18 @@ public final class PrimaryTerm {
         }
         resting = false;
         return idle;
+    }
+
+    private boolean mustStayAwake() {
+        return preparation.isPlanned() || checkpoints.merges().inFlight() > 0;
+    }
+
+    /** Stands in for a round, if it is resting. */
+    void wakeForChores() {
+        if (!resting || checkpoints.hasUnpublished()) return;
+        history.review();
+        if (hasChanged() || mustStayAwake() || checkpoints.pinsOldObjects() || checkpoints.hasFilesToMove())
+            wake.raise();
     }
 
     private long nextRefreshAt() {

@@ -61,6 +61,7 @@ public final class Writer {
     private final Publisher publisher;
     private final WriterCleanup cleanup;
     private final ChapterRoom chapterRoom;
+    private final RestingShards resting;
     private final NavigableMap<ShardId, PrimaryTerm> primaryTerms = new TreeMap<>();
     private final AtomicLong unarchivedBytes = new AtomicLong();
     private volatile boolean running = true;
@@ -77,6 +78,7 @@ public final class Writer {
         this.packer = new Packer(node, this, requests, phases);
         this.publisher = new Publisher(node, this, hints, receipts, requests, head);
         this.cleanup = new WriterCleanup(node, this);
+        this.resting = new RestingShards(node, this);
         // A chapter is about as large as a pack, so together they take what the replay of a log may.
         this.chapterRoom = new ChapterRoom(
                 node.fibers(),
@@ -341,6 +343,10 @@ public final class Writer {
 
     ChapterRoom chapterRoom() {
         return chapterRoom;
+    }
+
+    RestingShards resting() {
+        return resting;
     }
 
     Packer packer() {
