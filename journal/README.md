@@ -58,6 +58,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Refusing writes that a shard could not publish](room-for-writes.md): how much disk to keep and whose, shrinking a full shard, and Lucene's limit.
 - [Cheaper loads](cheaper-loads.md): the floor of each step, twelve changes, and a target that is still missed.
 - [Loads, and what they wait for in memory](loads-and-the-cache.md): drafting ahead, merges in batches, a leak, and short listings that still miss.
+- [Short listings: work that need not be done](short-listings.md): segments that a feed is replacing, a log that filled, and a tokenizer that did not pay.
 
 ## Merges
 
@@ -255,6 +256,7 @@ Each patch has the code of a design that was tried and not kept. Its entry says 
 - [feed-designs.patch](patches/feed-designs.patch), from [Spreading primaries during a feed](spreading-feeds.md)
 - [more-languages.patch](patches/more-languages.patch), from [Languages that need a dictionary](languages.md)
 - [replay-rig.patch](patches/replay-rig.patch), from [Keeping answers, and not their ingredients](kept-answers.md)
+- [plain-json-tokens.patch](patches/plain-json-tokens.patch) and [dense-runs.patch](patches/dense-runs.patch), from [Short listings](short-listings.md)
 - [windowed-merge.patch](patches/windowed-merge.patch), from [Cheaper loads](cheaper-loads.md)
 - [floor-and-batches.patch](patches/floor-and-batches.patch), from [What a search waits for](first-touches.md)
 - [ways-to-choose.patch](patches/ways-to-choose.patch), from [Choosing a replica by word, by zone or by load](choosing-by-zone.md)

@@ -41,6 +41,8 @@ flush and upload it in 10 s. `bench/stalled-load`, three nodes with 1 GB heaps, 
 | **64 MB** | Every core | 18 | 2.3 to 6.2, with 3.8 in the middle |
 | The same again, after the last changes | Every core | 17 | 2.4 to 8.5, with 4.2 in the middle |
 
+The limit has since come to depend on the cores. [Faster loads](short-listings.md#what-bounds-the-rate) set it last.
+
 ## Replay
 
 The end of a log can be found only by reading along it, and that must be done many slots at a time. But a slot of the release can be

@@ -75,6 +75,8 @@ One shard took 4.8M short listings at 50,600 a second on those four cores, for 7
 
 ## What stands in the way
 
+[The next round](short-listings.md) took up the first two of these.
+
 The profile of the large load is flat: merging 15 µs, deciding 10, adding 9, flushing 9, zstd 6, HTTP 4, the collector 3, the compiler 2, uploads 2.
 
 - **A small load is partly its start.** In the fifth load of a process the compiler still took 4 µs of a short listing, and Lucene's own buffer 2 to 4, before the shard counted as loaded.
