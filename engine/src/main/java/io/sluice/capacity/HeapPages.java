@@ -1,14 +1,16 @@
 package io.sluice.capacity;
 
 import io.sluice.os.Libc;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Semaphore;
+import javax.management.NotificationEmitter;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -16,9 +18,12 @@ import org.slf4j.LoggerFactory;
  * first touch of 2 MB can take 5 ms, and would otherwise fall in a pause. Touching the whole heap would delay a start by seconds.
  */
 public final class HeapPages {
-    /** More than a pause moves there, which grows with the node. */
-    private static final long AHEAD_BYTES =
+    /** More than a pause of a warm node moves there, which grows with the node. */
+    private static final long LEAST_AHEAD_BYTES =
             Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 32);
+
+    /** While caches fill, a pause moves hundreds of megabytes, and up to three times what the last did. */
+    private static final int PAUSES_AHEAD = 4;
 
     /** No file can be mapped during a step. */
     private static final long STEP_BYTES = 2 << 20;
@@ -46,16 +51,29 @@ public final class HeapPages {
         try {
             long start = heapAmong(Files.readAllLines(Path.of("/proc/self/maps"), StandardCharsets.ISO_8859_1))
                     .start();
-            for (long touched = 0; ; Thread.sleep(Duration.ofSeconds(2))) {
-                long wanted = Math.min(
-                        old.getUsage().getUsed() + AHEAD_BYTES,
-                        Runtime.getRuntime().totalMemory());
+            Semaphore pauses = pauses();
+            long ahead = LEAST_AHEAD_BYTES;
+            for (long touched = 0, before = old.getUsage().getUsed(); ; pauses.acquire()) {
+                pauses.drainPermits();
+                long used = old.getUsage().getUsed();
+                // It never shrinks, since large arrays that soon die also push the next pause's survivors up.
+                ahead = Math.max(ahead, PAUSES_AHEAD * (used - before));
+                long wanted = Math.min(used + ahead, Runtime.getRuntime().totalMemory());
+                before = used;
                 for (; touched + STEP_BYTES <= wanted; touched += STEP_BYTES)
                     Libc.MADVISE.invokeExact(start + touched, STEP_BYTES, MADV_POPULATE_WRITE);
             }
         } catch (Throwable e) {
             LoggerFactory.getLogger(HeapPages.class).warn("cannot touch the heap ahead of its use", e);
         }
+    }
+
+    /** It gets a permit after each. */
+    private static Semaphore pauses() {
+        Semaphore pauses = new Semaphore(0);
+        for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans())
+            ((NotificationEmitter) collector).addNotificationListener((_, _) -> pauses.release(), null, null);
+        return pauses;
     }
 
     /** The largest writable one. Touching changes no byte, so a wrong guess does no harm. */
