@@ -4,8 +4,11 @@ import io.sluice.memory.Block;
 import io.sluice.memory.OffHeapMemory;
 import java.io.IOException;
 import java.util.Arrays;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.SortedDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +29,11 @@ public final class PackedTexts {
 
     private final Block slots;
 
-    private PackedTexts(byte[] prefix, int width, Block slots) {
+    /** Each document's ordinal plus one, or zero. Null if some document has several. */
+    private final @Nullable Packed byDocument;
+
+    private PackedTexts(byte[] prefix, int width, Block slots, @Nullable Packed byDocument) {
+        this.byDocument = byDocument;
         this.prefix = prefix;
         this.width = width;
         this.slots = slots;
@@ -43,7 +50,7 @@ public final class PackedTexts {
             width = Math.max(width, 1 + term.length - prefix.length);
             if (width > WIDEST || width * count > maxBytes) return null;
         }
-        PackedTexts made = new PackedTexts(prefix, width, memory.allocate(width * count));
+        PackedTexts made = new PackedTexts(prefix, width, memory.allocate(width * count), null);
         made.fill(values.termsEnum(), count);
         return made;
     }
@@ -67,12 +74,31 @@ public final class PackedTexts {
         }
     }
 
+    /** The same with each document's ordinal, if none has several and all together stay within the limit. The values are unread. */
+    PackedTexts withOrdinals(OffHeapMemory memory, SortedSetDocValues values, int maxDoc, long maxBytes)
+            throws IOException {
+        SortedDocValues single = DocValues.unwrapSingleton(values);
+        if (single == null || slots.bytes() + Packed.bytesFor(maxDoc, single.getValueCount()) > maxBytes) return this;
+        Packed codes = Packed.zeros(memory, maxDoc, single.getValueCount());
+        while (single.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) codes.set(single.docID(), single.ordValue() + 1L);
+        return new PackedTexts(prefix, width, slots, codes);
+    }
+
     long heapBytes() {
-        return (long) Block.HEAP_BYTES + prefix.length;
+        return (long) Block.HEAP_BYTES + prefix.length + (byDocument == null ? 0 : byDocument.heapBytes());
     }
 
     long offHeapBytes() {
-        return slots.bytes();
+        return slots.bytes() + (byDocument == null ? 0 : byDocument.offHeapBytes());
+    }
+
+    /** Of each of the ascending documents, or -1 for one without a keyword. Null if the caller must read them from the file. */
+    public long @Nullable [] ordinalsOf(int[] docs) {
+        if (byDocument == null) return null;
+        long[] ordinals = new long[docs.length];
+        byDocument.gather(docs, docs.length, ordinals);
+        for (int i = 0; i < ordinals.length; i++) ordinals[i]--;
+        return ordinals;
     }
 
     /** Brings those with so many of these ordinals into the processor's cache. */

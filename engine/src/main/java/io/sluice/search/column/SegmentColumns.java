@@ -177,9 +177,12 @@ public final class SegmentColumns {
             if (room <= 0 || cache.isShortOfRoom()) return new Held(null, true);
             FieldInfo info = segment.getFieldInfos().fieldInfo(field);
             if (info == null || !TermSlots.KEYWORDS.contains(info.getDocValuesType())) return null;
-            PackedTexts made =
-                    PackedTexts.of(offHeap, DocValues.getSortedSet(segment, field), Math.min(room, maxColumnBytes));
-            return made == null ? null : new Held(made, false);
+            long maxBytes = Math.min(room, maxColumnBytes);
+            PackedTexts made = PackedTexts.of(offHeap, DocValues.getSortedSet(segment, field), maxBytes);
+            if (made == null) return null;
+            return new Held(
+                    made.withOrdinals(offHeap, DocValues.getSortedSet(segment, field), segment.maxDoc(), maxBytes),
+                    false);
         };
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.SortedDocValues;
 import org.apache.lucene.search.FieldDoc;
@@ -84,29 +85,33 @@ final class KeywordTies {
     }
 
     private final class InSegment implements Comparable<InSegment> {
-        private final SortedDocValues keywords;
+        private final LeafReader segment;
         private final @Nullable PackedTexts texts;
         private final Contender[] contenders;
         private final int size;
         private int taken;
+        private @Nullable SortedDocValues file;
         /** That of the next contender. */
         private @Nullable BytesRef keyword;
 
         InSegment(LeafReaderContext segment, int[] docs, long[] keys, int from, int to) throws IOException {
             search.group().beat();
-            this.keywords = SortedSetSelector.wrap(
-                    DocValues.getSortedSet(segment.reader(), field.getField()), field.getSelector());
-            long[] places = new long[to - from];
-            for (int i = from; i < to; i++)
-                places[i - from] =
-                        keywords.advanceExact(docs[i] - segment.docBase) ? 2L * keywords.ordValue() : placeOfNone;
-            this.contenders = new Contender[places.length];
+            this.segment = segment.reader();
+            this.texts = search.group()
+                    .shards
+                    .getFirst()
+                    .columns
+                    .texts(segment.reader(), field.getField(), Math.min(to - from, search.window()));
+            int[] own = new int[to - from];
+            for (int i = from; i < to; i++) own[i - from] = docs[i] - segment.docBase;
+            long[] ordinals = ordinalsOf(own);
+            this.contenders = new Contender[own.length];
             PageEnd end = search.pageEnd();
             long shown = end == null ? 0 : firstKey.of(Objects.requireNonNull(end.values()[0]));
             Long lastPlace = null;
             int count = 0;
             for (int i = from; i < to; i++) {
-                long place = direction * places[i - from];
+                long place = direction * (ordinals[i - from] < 0 ? placeOfNone : 2 * ordinals[i - from]);
                 if (end != null && keys[i] == shown) {
                     if (lastPlace == null) lastPlace = direction * placeOf((BytesRef) end.values()[1]);
                     if (place <= lastPlace) continue;
@@ -116,8 +121,22 @@ final class KeywordTies {
             this.size = Math.min(count, search.window());
             if (count > size) ArrayUtil.select(contenders, 0, count, size, Contender::compareTo);
             Arrays.sort(contenders, 0, size);
-            this.texts = search.group().shards.getFirst().columns.texts(segment.reader(), field.getField(), size);
             if (texts != null) fetch(texts);
+        }
+
+        private SortedDocValues file() throws IOException {
+            if (file == null)
+                file = SortedSetSelector.wrap(DocValues.getSortedSet(segment, field.getField()), field.getSelector());
+            return file;
+        }
+
+        /** As {@link PackedTexts#ordinalsOf}. */
+        private long[] ordinalsOf(int[] docs) throws IOException {
+            long[] ordinals = texts == null ? null : texts.ordinalsOf(docs);
+            if (ordinals != null) return ordinals;
+            ordinals = new long[docs.length];
+            for (int i = 0; i < docs.length; i++) ordinals[i] = file().advanceExact(docs[i]) ? file().ordValue() : -1;
+            return ordinals;
         }
 
         private void fetch(PackedTexts all) {
@@ -132,7 +151,7 @@ final class KeywordTies {
 
         private long placeOf(@Nullable BytesRef text) throws IOException {
             if (text == null) return placeOfNone;
-            int found = keywords.lookupTerm(text);
+            int found = file().lookupTerm(text);
             return found >= 0 ? 2L * found : 2L * ~found - 1;
         }
 
@@ -147,7 +166,7 @@ final class KeywordTies {
         }
 
         private BytesRef keywordOf(int ordinal) throws IOException {
-            return texts != null ? texts.get(ordinal) : BytesRef.deepCopyOf(keywords.lookupOrd(ordinal));
+            return texts != null ? texts.get(ordinal) : BytesRef.deepCopyOf(file().lookupOrd(ordinal));
         }
 
         FieldDoc take() {
