@@ -73,6 +73,19 @@ public final class Block {
         Reference.reachabilityFence(this);
     }
 
+    /**
+     * Reads a byte of each cache line of a part, as far as it has that part. Java has no prefetch, but reads overlap if nothing waits for
+     * them. The caller must use the sum, or the compiler drops them.
+     */
+    public long touch(long offset, long length) {
+        long sum = 0;
+        for (long at = Objects.checkIndex(offset, bytes), end = Math.min(bytes, offset + length);
+                at < end;
+                at += OffHeapMemory.LINE_BYTES) sum += MEMORY.get(ValueLayout.JAVA_BYTE, address + at);
+        Reference.reachabilityFence(this);
+        return sum;
+    }
+
     public void read(long offset, byte[] values, int first, int count) {
         MemorySegment.copy(MEMORY, ValueLayout.JAVA_BYTE, address(offset, count), values, first, count);
         Reference.reachabilityFence(this);

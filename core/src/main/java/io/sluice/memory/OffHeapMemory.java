@@ -16,7 +16,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class OffHeapMemory {
 
-    private static final int LINE_BYTES = 64;
+    static final int LINE_BYTES = 64;
     private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
     private static final long LOOK_AGAIN_NANOS = Duration.ofMillis(10).toNanos();
 

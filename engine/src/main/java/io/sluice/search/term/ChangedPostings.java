@@ -76,6 +76,12 @@ public final class ChangedPostings {
         if (count > 0) checks += count;
     }
 
+    /** For a {@link TermFetch}. */
+    long touch() {
+        Mark known = through;
+        return bits.bytes() + since.deleted() + (known == null ? 0 : known.deleted());
+    }
+
     /** A search takes a copy, since another may set more bits meanwhile. */
     public void copy(int firstWord, int words, long[] copy) {
         bits.read((long) Long.BYTES * firstWord, copy, words);

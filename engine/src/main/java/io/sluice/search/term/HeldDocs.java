@@ -77,6 +77,11 @@ public final class HeldDocs {
         return list;
     }
 
+    /** For a {@link TermFetch}. */
+    long touch() {
+        return list != null ? list.offHeapBytes() : bits != null ? bits.getBits().length : few.length;
+    }
+
     boolean isShort() {
         return few.length > 0;
     }

@@ -43,9 +43,11 @@ public final class IndexTermStates {
     }
 
     private Headword open(Term term) {
+        TermCache.Entry entry = kept == null || segmentSlots == null ? null : kept.of(segmentSlots, term);
+        // Notes are named by the entry's own object, so finding one compares no text.
         return new Headword(
-                term,
-                kept == null || segmentSlots == null ? new TermLocations() : kept.of(segmentSlots, term),
+                entry == null ? term : entry.term(),
+                entry == null ? new TermLocations() : entry,
                 Vocabulary.hash(term.bytes()),
                 ShardTerm.isNeverAmended(term));
     }

@@ -25,6 +25,9 @@ public final class PostingList {
     /** Finding a document by the directory costs as much as listing and searching so many postings. */
     private static final int POSTINGS_A_DOC = DocLanes.COMPRESSES ? 12 : 2;
 
+    /** The processor fetches a longer run by itself. */
+    private static final int BYTES_TOUCHED = 768;
+
     private static final int NO_RUN = -1;
 
     static final int HEAP_BYTES = 40 + Block.HEAP_BYTES;
@@ -89,6 +92,13 @@ public final class PostingList {
 
     long offHeapBytes() {
         return block.bytes();
+    }
+
+    /** For a {@link TermFetch}: its first postings, and the directory of chunks, whose search would wait for one line after another. */
+    long touchBeginning() {
+        return run != NO_RUN
+                ? 0
+                : block.touch(0, Math.min(buckets, BYTES_TOUCHED)) + block.touch(chunks, BYTES_TOUCHED);
     }
 
     private char low(int place) {

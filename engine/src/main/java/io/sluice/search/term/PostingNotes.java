@@ -20,6 +20,7 @@ public final class PostingNotes {
     /** Enough for the countries, colours and companion words of a much-searched term. With 24, three in five notes replaced another. */
     private static final int MOST_NOTES = 128;
 
+    private static final int NOTES_TOUCHED = 8;
     private static final int OVERHEAD_BYTES = 400 + Block.HEAP_BYTES;
 
     /** @param touched says where it may be out of date, or is null if it never is */
@@ -59,6 +60,27 @@ public final class PostingNotes {
 
     public PostingList docs() {
         return docs;
+    }
+
+    /** For a {@link TermFetch}. */
+    long touch() {
+        Notes now = notes;
+        ChangedPostings changed = touched;
+        return docs.offHeapBytes()
+                + asked[0]
+                + asked[SLOTS]
+                + now.hashes.length
+                + now.all.length
+                + (changed == null ? 0 : changed.touch());
+    }
+
+    /** Likewise. The first are mostly those of the commonest filters. */
+    long touchFirstNotes() {
+        Note[] all = notes.all;
+        long seen = 0;
+        for (int i = 0; i < Math.min(all.length, NOTES_TOUCHED); i++)
+            seen += all[i].answers instanceof Block bits ? bits.bytes() : 0;
+        return seen;
     }
 
     /** What a search of this view must check itself. If null, it can use only the notes that no change affects. */

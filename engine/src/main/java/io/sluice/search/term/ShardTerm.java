@@ -54,6 +54,11 @@ public final class ShardTerm {
     private final @Nullable TermCache kept;
     private final TermCache.@Nullable Entry entry;
 
+    // Whether a TermFetch has brought each into the processor's cache. A race only repeats that.
+    private boolean fetchedDocs;
+
+    private boolean fetchedNotes;
+
     ShardTerm(IndexTermStates.Headword word, ShardField field, @Nullable TermCache kept, ShardPlan plan) {
         this.plan = plan;
         this.term = word.term();
@@ -66,6 +71,8 @@ public final class ShardTerm {
         this.hash = word.hash();
         this.kept = kept;
         this.entry = written instanceof TermCache.Entry own ? own : null;
+        // Each is a trip to memory, and those of one loop overlap.
+        if (neverAmended) for (int i = 0; i < current.length; i++) current[i] = written.at(segmentSlots[i]);
     }
 
     public Term term() {
@@ -202,6 +209,7 @@ public final class ShardTerm {
      */
     public @Nullable HeldDocs docs(LeafReaderContext segment, long work) throws IOException {
         if (!plan.allows(Cache.POSTINGS)) return null;
+        fetchDocs();
         SegmentTerm here = in(segment);
         HeldDocs known = here.docs;
         if (known != null) {
@@ -215,6 +223,11 @@ public final class ShardTerm {
         return here.docs;
     }
 
+    private void fetchDocs() {
+        if (!fetchedDocs) TermFetch.docs(current);
+        fetchedDocs = true;
+    }
+
     private void hold(LeafReaderContext segment, SegmentTerm here, boolean withImpacts) throws IOException {
         if (entry != null && kept != null)
             new PostingsLoader(term, here, entry, withImpacts ? kept.norms : null, plan)
@@ -224,6 +237,7 @@ public final class ShardTerm {
     /** Likewise, where the work is in postings that could have been given their frequencies and norms. */
     public @Nullable HeldImpacts impacts(LeafReaderContext segment, long work) throws IOException {
         if (!plan.allows(Cache.POSTINGS)) return null;
+        fetchDocs();
         SegmentTerm here = in(segment);
         HeldImpacts known = here.impacts;
         if (known != null || entry == null || here.tooFrequent) return known;
@@ -247,6 +261,8 @@ public final class ShardTerm {
     /** Null unless its postings are in memory. */
     public @Nullable PostingNotes notes(LeafReaderContext segment) throws IOException {
         if (!plan.allows(Cache.POSTINGS) || !plan.allows(Cache.NOTES)) return null;
+        if (!fetchedNotes) TermFetch.notes(current);
+        fetchedNotes = true;
         SegmentTerm here = in(segment);
         PostingNotes known = here.notes;
         if (known != null) plan.onUsed(Cache.NOTES);

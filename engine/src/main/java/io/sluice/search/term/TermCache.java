@@ -55,6 +55,10 @@ public final class TermCache {
             this.key = key;
         }
 
+        Term term() {
+            return key.term;
+        }
+
         /** The cache's own count stops at 15, and telling it costs more than finding the entry. */
         private boolean notesThisUse() {
             return ++uses < USES_A_NOTE || uses % USES_A_NOTE == 0;
@@ -134,7 +138,9 @@ public final class TermCache {
 
     /** For one search of the index that has this id. */
     public IndexTermStates indexTerms(String index) {
-        return new IndexTermStates(this, slotsByIndex.get(index, _ -> new SegmentSlots(this::sweepSoon)));
+        SegmentSlots known = slotsByIndex.policy().getIfPresentQuietly(index);
+        return new IndexTermStates(
+                this, known != null ? known : slotsByIndex.get(index, _ -> new SegmentSlots(this::sweepSoon)));
     }
 
     /** A term that is not searched again would otherwise hold a merged or deleted segment's postings until its room is needed. */
