@@ -39,10 +39,10 @@ record TermQueries(QueryScope scope) {
     }
 
     Query terms(JsonNode body, JsonOptions options) {
-        List<String> names = body.propertyStream()
-                .map(Map.Entry::getKey)
-                .filter(key -> !key.equals("boost") && !key.equals("_name"))
-                .toList();
+        List<String> names = new ArrayList<>(1);
+        for (Map.Entry<String, JsonNode> option : body.properties()) {
+            if (!option.getKey().equals("boost") && !option.getKey().equals("_name")) names.add(option.getKey());
+        }
         if (names.size() != 1) throw options.error("must name exactly one field");
         String name = names.getFirst();
         if (!body.get(name).isArray())

@@ -1,6 +1,7 @@
 package io.sluice.mapping.field;
 
 import io.sluice.error.SluiceException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.apache.lucene.analysis.Analyzer;
@@ -58,8 +59,10 @@ public abstract class MappedTerms extends MappedField {
 
     @Override
     public final Query termsQuery(List<String> values, LongSupplier nowMillis) {
-        return new TermInSetQuery(
-                rewriteMethod(), name(), values.stream().map(this::term).toList());
+        MultiTermQuery.RewriteMethod method = rewriteMethod();
+        List<BytesRef> terms = new ArrayList<>(values.size());
+        for (String value : values) terms.add(term(value));
+        return new TermInSetQuery(method, name(), terms);
     }
 
     @Override

@@ -79,11 +79,17 @@ public final class Queries {
         return any.build();
     }
 
+    /** So does one with no clauses. */
+    public static boolean onlyExcludes(BooleanQuery bool) {
+        for (BooleanClause clause : bool) {
+            if (!clause.isProhibited()) return false;
+        }
+        return true;
+    }
+
     /** In Lucene, a query that only excludes matches nothing. Users mean everything else. */
     public static Query allowingOnlyNegatives(Query query) {
-        if (!(query instanceof BooleanQuery bool)
-                || bool.clauses().isEmpty()
-                || !bool.clauses().stream().allMatch(BooleanClause::isProhibited)) {
+        if (!(query instanceof BooleanQuery bool) || bool.clauses().isEmpty() || !onlyExcludes(bool)) {
             return query;
         }
         return new BooleanQuery.Builder()

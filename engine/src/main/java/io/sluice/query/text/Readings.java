@@ -42,6 +42,7 @@ final class Readings extends Query {
     }
 
     static Query of(Query usual, @Nullable Query mended, @Nullable PhraseQuery indexed) {
+        if (mended == null && indexed == null) return usual;
         return of(usual, Stream.ofNullable(mended).toList(), 1, indexed);
     }
 

@@ -52,6 +52,7 @@ public final class Aggregations {
     private final List<Named> members;
     private final JsonNode definitions;
     private final boolean additive;
+    private final boolean global;
 
     /** For each member, the first that selects the same documents. A shopper's choice is often repeated around every other facet. */
     private final int[] firstAlike;
@@ -63,11 +64,14 @@ public final class Aggregations {
         this.definitions = definitions;
         this.firstAlike = new int[members.size()];
         boolean allAdditive = true;
+        boolean anyGlobal = false;
         for (int i = 0; i < firstAlike.length; i++) {
             firstAlike[i] = findFirstAlike(i);
             allAdditive &= members.get(i).aggregation().isAdditive();
+            anyGlobal |= isGlobal(i);
         }
         this.additive = allAdditive;
+        this.global = anyGlobal;
     }
 
     private int findFirstAlike(int member) {
@@ -225,7 +229,7 @@ public final class Aggregations {
 
     /** Whether some of them ignore the query, and so must be shown every document. */
     public boolean hasGlobal() {
-        return members.stream().anyMatch(member -> isGlobal(member.aggregation()));
+        return global;
     }
 
     boolean isGlobal(int member) {

@@ -5,7 +5,7 @@ import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.column.TermIds;
 import io.sluice.search.syntax.Scalars;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +28,9 @@ class TermBuckets {
     private record Restored(TermIds dictionary, CommonTerms terms) {}
 
     final Workspace workspace;
-    final Map<Object, TallyBucket> buckets = new HashMap<>();
+    /** A node writes its buckets in order, so sorting them again takes one pass. */
+    final Map<Object, TallyBucket> buckets = new LinkedHashMap<>();
+
     final List<Postponed> postponed = new ArrayList<>(0);
     private final Aggregations children;
     private @Nullable Ids ids;

@@ -2,7 +2,6 @@ package io.sluice.search.column;
 
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
-import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +35,11 @@ final class FavoriteRange {
         return maxDoc / Byte.SIZE;
     }
 
+    /** They must not be changed. */
     @Nullable
-    Bits docs(long least, long most) {
+    FixedBitSet docs(long least, long most) {
         Listed known = listed;
-        return known != null && known.least() == least && known.most() == most
-                ? known.docs().asReadOnlyBits()
-                : null;
+        return known != null && known.least() == least && known.most() == most ? known.docs() : null;
     }
 
     void onChecked(long least, long most, int checks, IntPredicate inRange) {

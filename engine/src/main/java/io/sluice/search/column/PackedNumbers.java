@@ -170,7 +170,8 @@ public final class PackedNumbers {
 
     /** A bit for each such document if that is in memory, and else null. */
     public @Nullable Bits listed(long least, long most) {
-        return favorite.docs(least, most);
+        FixedBitSet docs = favorite.docs(least, most);
+        return docs == null ? null : docs.asReadOnlyBits();
     }
 
     /** Some documents, deleted ones included. */
@@ -181,7 +182,7 @@ public final class PackedNumbers {
         private final long count;
 
         /** A bit for each document is in the processor's cache far more often than its code is. */
-        private final @Nullable Bits listed;
+        private final @Nullable FixedBitSet listed;
 
         private Within(long least, long most) {
             long below = coding.codesBelow(least, false);
@@ -212,12 +213,9 @@ public final class PackedNumbers {
                 favorite.onChecked(least, most, size, this::has);
                 return codes.keep(docs, size, first, count - 1);
             }
-            int kept = 0;
-            for (int i = 0; i < size; i++) {
-                docs[kept] = docs[i];
-                kept += listed.get(docs[i]) ? 1 : 0;
-            }
-            return kept;
+            long[] marks = new long[FixedBitSet.bits2words(size)];
+            DocLanes.markSet(listed.getBits(), docs, size, marks);
+            return DocLanes.keep(docs, 0, size, marks, true);
         }
     }
 }

@@ -165,10 +165,9 @@ final class CompiledRequest {
     }
 
     boolean needsScores() {
-        return request.window() > 0
-                && (request.sort().isEmpty()
-                        || request.trackScores()
-                        || sort.stream().anyMatch(column -> column.field().needsScores()));
+        boolean wanted = request.sort().isEmpty() || request.trackScores();
+        for (SortColumn column : sort) wanted |= column.field().needsScores();
+        return wanted && request.window() > 0;
     }
 
     Query compile(@Nullable JsonNode json) {

@@ -1,6 +1,7 @@
 package io.sluice.search.lucene;
 
 import io.sluice.query.clause.FilterClause;
+import io.sluice.query.clause.Queries;
 import io.sluice.query.score.FunctionScoreQuery;
 import io.sluice.query.script.ScriptQuery;
 import java.util.ArrayList;
@@ -69,7 +70,7 @@ final class Conjunction {
         Collection<Query> optional = bool.getClauses(Occur.SHOULD);
         Collection<Query> filters = bool.getClauses(Occur.FILTER);
         // One with only exclusions matches nothing.
-        if (optional.isEmpty()) return !bool.clauses().stream().allMatch(BooleanClause::isProhibited);
+        if (optional.isEmpty()) return !Queries.onlyExcludes(bool);
         if (filters.isEmpty()) return true;
         if (!filters.stream().allMatch(FilterClause.class::isInstance)) return false;
         return bool.getMinimumNumberShouldMatch() > 0

@@ -111,7 +111,9 @@ public final class LuceneSearch {
     }
 
     private static List<DirectoryReader> readersOf(List<OpenShard> shards) {
-        return shards.stream().map(OpenShard::reader).toList();
+        List<DirectoryReader> readers = new ArrayList<>(shards.size());
+        for (OpenShard shard : shards) readers.add(shard.reader());
+        return readers;
     }
 
     private Result run(
@@ -386,11 +388,15 @@ public final class LuceneSearch {
                         ? RescorePhase.offered(first, request, compiled, shards, scanners.size())
                         : RescorePhase.of(first, compiled, shards.getFirst(), request.window());
                 // Every group's hits are kept until they are merged.
-                if (hitsHaveValues())
-                    cancellation.hold(
-                            found.hits().stream().mapToLong(Hit::textBytes).sum());
+                if (hitsHaveValues()) cancellation.hold(textBytesOf(found));
                 return found;
             }
+        }
+
+        private static long textBytesOf(Matches found) {
+            long bytes = 0;
+            for (Hit hit : found.hits()) bytes += hit.textBytes();
+            return bytes;
         }
 
         private List<List<ShardScanner>> groups(CompiledRequest compiled) {
