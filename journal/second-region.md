@@ -13,8 +13,34 @@ Each followed shard has an *importer* in place of a primary. It has a term, a he
 | How does a replica know that it is under 10 s behind the leader? | A lag in the importer's head; reading the leader's head and log itself; asking the importer | It asks. A lag in a head says nothing of that head's age. Reading was the first design, but the leader's log would cross the link once for each node |
 | Is the leader's head enough? | | No. After a promotion it never changes again, and would prove an old checkpoint for ever (`BREAK_NO_PROOF_FROM_OWN_BUCKET`) |
 | Who waits for a large merge? | The follower's searches; the leader's merge | The merge, for a bounded time. Otherwise the follower would be stale while it copies the segment twice, and refuse after 10 s |
+| Is a paused follower healthy? | Red, since it refuses searches; green | Green, as a fenced index is. While it was red, no move of its copies could end, and a node could not be drained. Its lag has an alert of its own |
 | What do pins protect? | | Only progress. The model's leader deletes an old checkpoint at any moment, and the promises hold. So a pin may expire by a rough clock |
 | Has the follower the leader's uuid? | | No. It could not be deleted and followed again while its old files wait for cleanup. A token is mapped by the peer's uuid |
+
+## Requests to the leader's store
+
+With twelve nodes a side, the follower made 65 to 71 requests a second beside the leader's 56. That took the store over its cap of 120, and the leader's acknowledgments reached 1.7 s during merges. The first guess was that the follower's writers polled the same things, and should share their reads. The store's counts by kind showed otherwise. With one writer a side, the follower alone made 23.6 a second: 14.0 for the log, 6.4 for the head, 2.2 for packs and 0.9 for the catalog. Three such pairs explain the total. Nearly every slot that it read was in a checkpoint a second later.
+
+The log was read for two things: to know that no acknowledged write is overdue, and to keep the last writes in a forced promotion.
+
+| Option | Verdict |
+|---|---|
+| One node reads for all | Saves nothing if the two clusters group their shards alike, and sends the log between nodes |
+| Date a checkpoint by counting heads | It rests on the order of the writer's passes, and costs up to two more seconds of claimed age |
+| Read the log until the store refuses | The leader's writes are refused with it, each time that it finds the cap again |
+| **After each checkpoint, find a slot free that the next will just reach** | Chosen. Writes are acknowledged in the log's order, so that checkpoint has all from before the look. It is two requests, however many slots there are. If checkpoints are late or far apart, the log is read as before |
+| Read the head when the next checkpoint is expected | About 2.2 reads a second, against 2.5 for a fixed 400 ms. Not worth the state |
+
+The leader paid too. Each merge that waited for the follower's receipt looked for it twice a second, as an urgent request, which is 32 a second when 16 shards merge. It now looks first after 2 s, then ever less often, and within its share.
+
+| Each change by itself | Before | After |
+|---|---|---|
+| Passing over the log: reads of slots in 10 s, in six simulations | 167 to 212 | 10 or 11 |
+| Heads every 400 ms in place of 200, with one check of a free slot a second in place of two: reads in 10 s | 70 to 77 | 36 to 39 |
+| Both, on real processes with one writer a side: the follower's requests a second | 23.6, 21.6 | 8.1, 9.4 |
+| The price, in those simulations: how long before a cut link a forced promotion's `complete_until` lies | 0.3 to 0.9 s | 0.9 to 2.2 s |
+
+The rarer looks for receipts made no difference that showed in that small setup, whose merges end within seconds. Neither did a share of 20 requests a second for the follower's downloads in place of 50. Under a cap of 40, a first load then took 15 s against 14, the store refused 23 requests against 20, and the leader's acknowledgments had a p99 of 0.22 s both times. So the share stayed.
 
 ## Changing the lead
 
@@ -87,7 +113,8 @@ With one shard of 200 MB, a pause during which it grew by 12 MB cost 13 MB, and 
 
 ## What is left
 
-- A log crosses the link once for each of the follower's writers that has shards in it.
+- A log that has to be read crosses the link once for each of the follower's writers that has shards in it. One busy index that refreshes seldom has its writer's whole log read.
+- The leader's controller keeps no part of the cap free for a follower.
 - A promotion is of one index. What the old region creates or rebuilds while it is cut off is not fenced: nobody else leads it, so a fence would leave it with no writer at all. The export refuses if an alias has moved there.
 - After two forced promotions that did not see each other, the export refuses. It would need the state at the first fork, whose snapshot may be gone.
 - Both regions must write the same formats, which the next feature level must take into account.
