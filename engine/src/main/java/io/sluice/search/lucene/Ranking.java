@@ -37,6 +37,9 @@ final class Ranking {
 
     private static final int FIRST_STEP = 512;
 
+    /** Matches that are found already are left to a scan of the contenders only if ranking them costs so many starts. */
+    private static final int SCANS_A_LEFTOVER = 8;
+
     private final ShardScanner shard;
     private final Conjunction query;
     private final MatchSink sink;
@@ -89,15 +92,21 @@ final class Ranking {
 
     /** The matches that are known serve until they have set a minimum competitive score. */
     private void scanWithAHeadStart(LeafReaderContext segment, int[] known) throws IOException {
-        int next = 0;
-        while (next < known.length && contenders() == null) {
-            int end = Math.min(known.length, next + matchesAScan);
-            while (end < known.length && known[end] / Long.SIZE == known[end - 1] / Long.SIZE) end++;
-            give(known, next, end);
-            next = end;
-        }
+        int next = giveUntilThereAreContenders(known, known.length);
         if (known.length - next < matchesAScan) give(known, next, known.length);
         else scan(segment, next == 0 ? 0 : known[next] & -Long.SIZE);
+    }
+
+    /** Returns how many it gave. A scan can begin at the next, whose word of 64 documents has none that was given. */
+    private int giveUntilThereAreContenders(int[] matches, int count) throws IOException {
+        int next = 0;
+        while (next < count && contenders() == null) {
+            int end = Math.min(count, next + Math.max(matchesAScan, next));
+            while (end < count && matches[end] / Long.SIZE == matches[end - 1] / Long.SIZE) end++;
+            give(matches, next, end);
+            next = end;
+        }
+        return next;
     }
 
     private void scan(LeafReaderContext segment, int first) throws IOException {
@@ -108,13 +117,23 @@ final class Ranking {
             skipped |= few != null;
             Scan scan = new Scan(
                     few != null ? few : shard.conditionOf(query), segment, from, end, shard.cancellation::check);
-            while (scan.reached() < end && isStillCurrent(few)) {
-                IntsRef found = scan.step(step);
-                give(found.ints, 0, found.length);
-                step = Math.min(2 * step, Scan.LONG_STEP);
-            }
-            from = scan.reached();
+            from = follow(scan, few, end);
         }
+    }
+
+    /** Gives what it finds until the contenders change, and returns the document at which the next scan must begin. */
+    private int follow(Scan scan, @Nullable Condition scanned, int end) throws IOException {
+        while (scan.reached() < end && isStillCurrent(scanned)) {
+            IntsRef found = scan.step(step);
+            // A window of bits gives thousands of matches however few were asked for.
+            int next = scanned == null && found.length > SCANS_A_LEFTOVER * matchesAScan
+                    ? giveUntilThereAreContenders(found.ints, found.length)
+                    : 0;
+            step = Math.min(2 * step, Scan.LONG_STEP);
+            if (next > 0 && found.length - next > SCANS_A_LEFTOVER * matchesAScan) return found.ints[next] & -Long.SIZE;
+            give(found.ints, next, found.length);
+        }
+        return scan.reached();
     }
 
     @SuppressWarnings("ReferenceEquality")
