@@ -122,6 +122,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [From judged searches to a model](ranking-recipe.md): a small gain, and a split that hid how small.
 - [What a search waits for](first-touches.md): first touches and not cold code; a shared floor and batches, tried; three real shards in one process.
 - [Essential words, and functions over common words](essential-words.md): MaxScore for any formula.
+- [The heavy mix, in small steps](heavy-mix-in-small-steps.md): fuzzy words as one clause, formulas in vectors, and bounds that gained nothing.
 - [What a call costs outside its matching](passing-calls.md): fewer wake-ups and rounds, facets added up by relays, and little gain in CPU.
 - [Choosing a replica by word, by zone or by load](choosing-by-zone.md): six ways timed, and the bytes that cross zones.
 - [Live synonyms](live-synonyms.md): a version in each search, compiled on every node before it counts.
@@ -252,6 +253,7 @@ Each patch has the code of a design that was tried and not kept. Its entry says 
 - [without-listings-cache.patch](patches/without-listings-cache.patch), from [What each cache gains](what-each-cache-gains.md)
 - [generated-head.patch](patches/generated-head.patch), from [Tagged fields for control records](tagged-fields.md)
 - [bisection-rig.patch](patches/bisection-rig.patch), from [Finding and ranking matches, when memory is the limit](matching-by-lines.md)
+- [real-bounds-of-words.patch](patches/real-bounds-of-words.patch), from [The heavy mix, in small steps](heavy-mix-in-small-steps.md)
 - [checked-vint-in-one-read.patch](patches/checked-vint-in-one-read.patch), from [Terms in memory, for spelling, completions, prefixes and ids](terms-in-memory.md)
 - [feed-designs.patch](patches/feed-designs.patch), from [Spreading primaries during a feed](spreading-feeds.md)
 - [more-languages.patch](patches/more-languages.patch), from [Languages that need a dictionary](languages.md)

@@ -82,3 +82,16 @@ The first try gained nothing: 0.88 of the earlier CPU for dates, and 1.11 for pl
 | Places | 5.50, 6.15, 5.71 | 3.77, 3.89, 3.96 | 0.67 |
 
 The gain for dates is within the noise. We did not run OpenSearch again, and by the table above places are still slower than there. Every match's value is still read, from the file if some document has two. Beside words the bound is loose, since it assumes their best score. Leading by the field's points would spare that reading.
+
+## Warm, and led by points
+
+Most of the misses above were the compiler's. With 2,000 searches of each kind first, on a node that had served the heavy mix, eleven of the 17 kinds took under half of OpenSearch's CPU. Places took 1.08 of it and shapes 1.55.
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| A read of up to eight checked bytes takes one number. A copy's checks were a third of the search | `geo_shape`, as a share of OpenSearch's CPU | 1.55, 1.69 | 1.12, 1.16 |
+| With no words, the circle that a contender must lie in leads the scan. And a scan stops in its first window once there are contenders | A lone `distance_feature` of places, ms, with the circle on both sides | 3.77, 4.60, 4.85 | 2.58, 2.75, 2.95 |
+
+**The circle alone did little, which we did not expect.** The first window of a scan had a third of the shard, and was scored before any circle was asked for.
+
+Beside words the bound stays loose. [Real bounds of words](heavy-mix-in-small-steps.md#what-gained-nothing) did not help: 1.52, 1.38 and 1.40 ms of the search threads, against 1.23, 1.25 and 1.18 on a warmer node without them.
