@@ -121,6 +121,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Learned ranking](learned-ranking.md): one window for all shards, trees without branches, and models in the bucket.
 - [From judged searches to a model](ranking-recipe.md): a small gain, and a split that hid how small.
 - [What a search waits for](first-touches.md): first touches and not cold code; a shared floor and batches, tried; three real shards in one process.
+- [Where a search of a real shard goes](where-a-search-goes.md): each part beside its limit, searching on the network thread, and pauses while the heap fills.
 - [Essential words, and functions over common words](essential-words.md): MaxScore for any formula.
 - [The heavy mix, in small steps](heavy-mix-in-small-steps.md): fuzzy words as one clause, formulas in vectors, and bounds that gained nothing.
 - [What a call costs outside its matching](passing-calls.md): fewer wake-ups and rounds, facets added up by relays, and little gain in CPU.
@@ -260,6 +261,7 @@ Each patch has the code of a design that was tried and not kept. Its entry says 
 - [replay-rig.patch](patches/replay-rig.patch), from [Keeping answers, and not their ingredients](kept-answers.md)
 - [plain-json-tokens.patch](patches/plain-json-tokens.patch) and [dense-runs.patch](patches/dense-runs.patch), from [Short listings](short-listings.md)
 - [windowed-merge.patch](patches/windowed-merge.patch), from [Cheaper loads](cheaper-loads.md)
+- [fetch-notes-together.patch](patches/fetch-notes-together.patch) and [search-in-place.patch](patches/search-in-place.patch), from [Where a search of a real shard goes](where-a-search-goes.md)
 - [floor-and-batches.patch](patches/floor-and-batches.patch), from [What a search waits for](first-touches.md)
 - [ways-to-choose.patch](patches/ways-to-choose.patch), from [Choosing a replica by word, by zone or by load](choosing-by-zone.md)
 - [one-store-queue.patch](patches/one-store-queue.patch), from [One rate and one queue for the store](one-store-queue.md)

@@ -84,7 +84,7 @@ The rig opened the same shard three times, each with its own caches and updates,
 Compiling, ties, buckets and the request are paid once for a call, so a full node pays less for each shard than `bench/real-shard` shows. Equal shards flatter that somewhat: ties fill the page sooner.
 
 **The long pauses were page faults.** Until the old generation first reaches its full size, each pause promotes 60 MB into memory that was never touched. On this host that costs 4 ms a megabyte, far more than clearing it does.
-`-XX:+AlwaysPreTouch` should end them. We did not try it, or make it the default: it would add seconds to a restart, and take the whole heap from the page cache at once.
+`-XX:+AlwaysPreTouch` should end them. We did not try it, or make it the default: it would add seconds to a restart, and take the whole heap from the page cache at once. [A later entry](where-a-search-goes.md#pauses-while-the-heap-fills) ends them another way.
 
 ## What stands in the way of shorter pauses
 
