@@ -20,7 +20,7 @@ function progress({ total, done, updated, created, deleted, noops, version_confl
 }
 
 function jobs({ tasks }) {
-  if (tasks.length === 0) return [note("None is running")];
+  if (tasks.length === 0) return [note("None that you may see is running")];
   const rows = tasks.map((task) => [
     task.description,
     task.cancelled ? "cancelled" : progress(task.status),
