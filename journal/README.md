@@ -186,6 +186,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [The late spells of an overload](late-spells.md): a storm of connections, the generator's own stalls, and how long a burst may be.
 - [The slowest group](slowest-group.md): why 300 machines answered a third, and what a full group's writer and relays wasted.
 - [What a node's second minute spent](second-minute.md): a drill that only busy nodes need.
+- [Why small searches cost more than in 0.5.0](standard-traffic.md): the drill, more code, and fewer wake-ups.
 - [The Helm chart](kubernetes.md): how a node learns its zone, and a test with no container.
 
 ## Checking and measuring
@@ -236,6 +237,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 Each patch has the code of a design that was tried and not kept. Its entry says why.
 
 - [eager-hedges.patch](patches/eager-hedges.patch), from [Nodes that are slow and not dead](slow-nodes.md)
+- [families-fetched-ahead.patch](patches/families-fetched-ahead.patch), from [Nested objects](nested.md)
 - [fewer-round-trips.patch](patches/fewer-round-trips.patch), from [Arriving warm](arriving-warm.md)
 - [knn-larger-sample.patch](patches/knn-larger-sample.patch), from [Lists and not a graph, for vectors](vector-structure.md)
 - [learned-order.patch](patches/learned-order.patch), from [The layout of a segment in format 4](segment-layout.md)

@@ -107,9 +107,24 @@ Only filters had handed lists of children to the ordinary matchers. The changes 
 - **The first difference was OpenSearch's mistake.** With 12,155 matches, its sort by the cheapest offer left 4 of the first 24 listings out. With `track_total_hits: true` it gave our page. So the benchmark's sorts ask for exact totals.
 - A `hybrid` query's `filter` does not reach a `knn` inside `nested`. It does not in OpenSearch 3.5 either, whose `NestedQueryBuilder` inherits the `filter` that wraps a query in a `bool`. We follow, and the manual says so.
 
+## A bound for a family
+
+Under `avg`, `max` and `min`, no parent scores more than its best child. So `NestedWord` is a word like any other, whose contenders are the parents of the children that reach the score.
+Two builds read the same million listings side by side, and gave the same answers. [Another entry](standard-traffic.md) has why these searches had become dearer than in 0.5.0.
+
+| Times the CPU without it | |
+|---|---|
+| Scored by offers, of which a third are sums and gain nothing | 0.87, 0.90, 0.92, 0.77 |
+| The mix, in its last six rounds | 0.93, 0.99, 0.90, 0.94, 1.01, 0.91 |
+
+We had expected scored searches to halve. But a word's bound is twice its usual score, and inside a family nothing skips by impacts.
+
+**[Reading 32 families' bits before using any](patches/families-fetched-ahead.patch) gained nothing**, though it was in those runs. Listing children is a sixth of a filter's work, and we took it for trips to memory that waited for each other. It had 1,116 samples against 1,125, and filters and facets took 0.96 to 1.02 times the CPU.
+
 ## Next steps
 
-- A scored `nested` query has no bound on its scores, so nothing is skipped. Its children are also matched twice, once to list the parents and once to score them. The second time was a quarter of the shard's work in a profile of 200,000 listings.
+- Ranges of offers are estimated even where a rare word of the listing leads, which is 4% of a filter's work. A nested sort opens Lucene's scorers again for its page.
+- A `nested` query that sums has no bound on its scores, so nothing is skipped. A scored query's children are also matched twice, once to list the parents and once to score them. The second time was a quarter of the shard's work in a profile of 200,000 listings.
 - `terms` with `reverse_nested` inside is not additive, so its counts are not kept.
 - Each inner hit splits its root's source again, which was an eighth of the shard's work for such searches.
 - A nested sort by a keyword, a sum or a mean, over two levels or with `max_children` still reads doc values.
