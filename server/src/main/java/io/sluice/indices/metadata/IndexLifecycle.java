@@ -36,9 +36,11 @@ import java.util.function.UnaryOperator;
 
 /** Creates indices, on request or on a first write, and waits until they can be used. */
 public final class IndexLifecycle implements IndexCreator {
-    /** One node in four writes them all, at about 120 KB of heap each. So it gives them some three fifths of its heap at most. */
-    private static final long MAX_SHARDS_PER_NODE =
-            Math.clamp(Runtime.getRuntime().maxMemory() / (800 << 10), 1_000, 2_500);
+    private static final int MAX_SHARDS_PER_NODE = 1_000;
+
+    /** A large heap allows more. One node in four writes them all, at about 120 KB each, which is then three fifths of its heap. */
+    private static final long MAX_SHARDS_PER_FOUR_NODES =
+            Math.min(10_000, Runtime.getRuntime().maxMemory() / (200 << 10));
 
     private static final int MAX_AUTO_CREATIONS = 64;
 
@@ -233,7 +235,11 @@ public final class IndexLifecycle implements IndexCreator {
     }
 
     private void checkRoom(Catalog catalog, IndexMetadata index) {
-        long limit = MAX_SHARDS_PER_NODE * Math.max(1, cluster.layout().nodes().size());
+        long nodes = Math.max(1, cluster.layout().nodes().size());
+        long members = cluster.layout().nodes().values().stream()
+                .filter(node -> !node.searchOnly())
+                .count();
+        long limit = Math.max(MAX_SHARDS_PER_NODE * nodes, MAX_SHARDS_PER_FOUR_NODES * (members / 4));
         long open = catalog.shardCount();
         if (open + index.shards() > limit) {
             throw new SluiceException(
