@@ -87,13 +87,14 @@ public final class CopyChooser {
         Preference preference = search.preference();
         boolean sticky = preference.kind() == Preference.Kind.STICKY;
         boolean aggregates = !search.task().body().aggregations().isEmpty();
-        // Cheap searches stay with the replicas: clients bring them there, and passing one on costs as much as
-        // answering it.
         String home = preference.kind() == Preference.Kind.ZONE ? zoneOf(cluster.localNode(), layout) : null;
-        boolean primaryFillsIn = search.task().wide()
-                && preference.letsPrimaryStandIn()
-                && (home != null || lacksReplica(layout, assignment, now));
-        boolean spareReplicas = primaryFillsIn && layout.isShorthanded(assignment);
+        boolean wide = search.task().wide();
+        // The primary of a full shard draws lots too. Kept in reserve, it would idle while searches are refused.
+        boolean full = peers.admission().levelOf(shard.id()) > 0;
+        // Until then cheap searches stay with the replicas: passing one on costs as much as answering it.
+        boolean primaryFillsIn = preference.letsPrimaryStandIn()
+                && (full || (wide && (home != null || lacksReplica(layout, assignment, now))));
+        boolean spareReplicas = wide && primaryFillsIn && layout.isShorthanded(assignment);
         List<Candidate> candidates = new ArrayList<>();
         for (String node : assignment.copies()) {
             boolean local = node.equals(cluster.localNode());
@@ -108,7 +109,7 @@ public final class CopyChooser {
             Long quoted = target.declines().get(node);
             boolean reserve = primary && likely && preference.letsPrimaryStandIn();
             boolean spared = spareReplicas ? !node.equals(assignment.primary()) : reserve;
-            long wait = quoted != null ? quoted : peer.waitNanos(search.task().wide(), now);
+            long wait = quoted != null ? quoted : peer.waitNanos(wide, now);
             if (layout.isSlow(node)) wait += SLOW_NODE_WAIT_NANOS;
             else if (cold) wait += COLD_COPY_WAIT_NANOS;
             double odds = home != null && home.equals(zoneOf(node, layout)) ? LOT_AT_HOME : 1;

@@ -117,6 +117,7 @@ final class NodeCall implements Peers.Listener {
         peer.expectWait(search.task().wide(), reply.expectedWait().usualNanos(), now);
         if (reply.answer() == null) {
             long quoted = reply.expectedWait().nowNanos();
+            peer.declined(search.task().wide(), quoted, now);
             List<Target> again = targets.stream()
                     .map(target -> target.declinedBy(peer.name, quoted))
                     .toList();
@@ -226,8 +227,18 @@ final class NodeCall implements Peers.Listener {
     public void slow() {
         if (patient || purpose.role() == Role.HEDGE || backupStarted.get()) return;
         List<Target> missed = missed(Why.REFUSED, "was slow");
+        if (missed.stream().anyMatch(this::wouldDeclineHedge)) return;
         if (search.task().lease() == null && hasEqualCopies(missed) && peers.takeExtraCalls(1, 0))
             race(fanOut.cover(missed, new Purpose(Role.HEDGE, result)));
+    }
+
+    /** Every call to a full shard is late, and asking in vain takes the time of the very nodes that are short of it. */
+    private boolean wouldDeclineHedge(Target target) {
+        if (peers.admission().levelOf(target.shard().id()) == 0) return false;
+        Choice next = fanOut.nextChoice(target);
+        return next != null
+                && next.peer().waitNanos(search.task().wide(), peers.now())
+                        > Selector.muchLongerThan(ExpectedWait.NOTICEABLE_NANOS);
     }
 
     @Override

@@ -21,6 +21,12 @@ final class Peer {
     /** So much of a wide search's wait may come from a slow host or a large shard, which last. More comes from an event. */
     private static final long LASTING_WIDE_NANOS = 20_000_000;
 
+    /**
+     * When queues form everywhere at once, each copy's usual wait is still short. Every search would try them all, and that keeps the
+     * network threads from the processors that would shorten the queues. So what a node quoted as it declined holds for a moment.
+     */
+    private static final double DECLINE_MEMORY_NANOS = 0.1e9;
+
     /** It fades, or a node that was slow once would never be tried again. */
     private record Wait(long nanos, long asOf) {
         long at(long now, long mostLastingNanos) {
@@ -28,7 +34,7 @@ final class Peer {
             return faded(lasting, now, LONG_MEMORY_NANOS) + faded(nanos - lasting, now, SHORT_MEMORY_NANOS);
         }
 
-        private long faded(long part, long now, double memoryNanos) {
+        long faded(long part, long now, double memoryNanos) {
             return part == 0 ? 0 : (long) ((double) part * Math.exp(Math.min(0, (double) (asOf - now)) / memoryNanos));
         }
     }
@@ -39,6 +45,8 @@ final class Peer {
     private final Map<ShardId, Long> refusedAt = new HashMap<>();
     private volatile Wait narrowWait = new Wait(0, 0);
     private volatile Wait wideWait = new Wait(0, 0);
+    private volatile Wait narrowDecline = new Wait(0, 0);
+    private volatile Wait wideDecline = new Wait(0, 0);
     private long lastHeard;
     private boolean pinging;
     private boolean owesPing;
@@ -51,7 +59,15 @@ final class Peer {
     }
 
     long waitNanos(boolean wide, long now) {
-        return wide ? wideWait.at(now, LASTING_WIDE_NANOS) : narrowWait.at(now, 0);
+        Wait declined = wide ? wideDecline : narrowDecline;
+        return Math.max(
+                wide ? wideWait.at(now, LASTING_WIDE_NANOS) : narrowWait.at(now, 0),
+                declined.faded(declined.nanos(), now, DECLINE_MEMORY_NANOS));
+    }
+
+    void declined(boolean wide, long quotedNanos, long now) {
+        if (wide) wideDecline = new Wait(quotedNanos, now);
+        else narrowDecline = new Wait(quotedNanos, now);
     }
 
     void expectWait(boolean wide, long nanos, long now) {
@@ -90,6 +106,10 @@ final class Peer {
 
     synchronized boolean silent(long now) {
         return owesPing && now - owedSince >= SILENCE_NANOS;
+    }
+
+    synchronized boolean fellSilentWithin(long nanos, long now) {
+        return silent(now) && now - owedSince < nanos;
     }
 
     synchronized void refused(ShardId shard, long now) {

@@ -25,7 +25,7 @@ final class LastCopies {
         return deserved;
     }
 
-    /** Whether the node serves a shorthanded shard, and few enough others do that the rest can take all their clients. */
+    /** Whether the node serves a shorthanded shard, and at most half do, so that the rest can take all their clients. */
     private boolean isOneOfFew(Layout layout) {
         Set<String> serving = new HashSet<>();
         Set<String> pressed = new HashSet<>();
@@ -39,6 +39,6 @@ final class LastCopies {
                 if (shorthanded) pressed.add(holder);
             }
         }
-        return pressed.contains(node) && pressed.size() * GroupPeers.NODES_FOR_EACH_ASIDE <= serving.size();
+        return pressed.contains(node) && 2 * pressed.size() <= serving.size();
     }
 }

@@ -112,6 +112,24 @@ class CopyChooserTest implements LocalCopies {
     }
 
     @Test
+    void thePrimaryOfAFullShardDrawsLotsLikeAReplica() {
+        place("other", "third");
+        assertThat(draws()).containsOnly("other", "third");
+        Congestion full = new Congestion(0.5, 0, Congestion.Scope.EVERYBODY);
+        peers.admission().onAnswered(SearchJobKind.ROUTED, "other", () -> List.of(shard.id()), Caller.NONE, full);
+        assertThat(Collections.frequency(draws(), "primary")).isBetween(900, 1_100);
+        assertThat(draws("_replica")).containsOnly("other", "third");
+    }
+
+    @Test
+    void whatNodesQuotedAsTheyDeclinedSparesTheNextSearchesTheAsking() {
+        for (String node : List.of("here", "other", "primary")) peers.get(node).declined(false, 40 * MILLI, now);
+        assertThat(choice("", 0).longestWaitNanos()).isEqualTo(90 * MILLI);
+        now += 1_000 * MILLI;
+        assertThat(choice("", 0).longestWaitNanos()).isLessThan(11 * MILLI);
+    }
+
+    @Test
     void thePrimaryFillsInForASilentReplicaBeforeTheLayoutKnows() {
         wide = true;
         place("other", "third");

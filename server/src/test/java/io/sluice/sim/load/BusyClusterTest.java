@@ -80,14 +80,15 @@ final class BusyClusterTest {
 
     /** Among many groups some pair is too slow, and each whole-catalog search needs it. */
     @Test
-    void aLargeClusterThatHasLostAZoneRefusesAFifthOfWholeCatalogSearches() {
+    void aLargeClusterThatHasLostAZoneRefusesOrDelaysSomeWholeCatalogSearches() {
         Tally lost = withoutAZone(300, 1);
         assertThat(lost.routed.answered()).isGreaterThanOrEqualTo(0.999);
         assertThat(lost.catalog.answered())
                 .as("whole-catalog searches answered")
-                .isGreaterThanOrEqualTo(0.77)
-                .as("an expected failure. If it is fixed, require 0.999 and take it off the known issues")
-                .isLessThan(0.999);
+                .isGreaterThanOrEqualTo(0.95);
+        assertThat(lost.catalog.answered() >= 0.999 && lost.catalog.millis(99.9) < 500)
+                .as("an expected failure. If it is fixed, require it and take it off the known issues")
+                .isFalse();
     }
 
     @Test
