@@ -23,11 +23,17 @@ public final class Admission {
 
     private static final double SURGE = 2.5;
 
+    private static final Duration SURGE_WINDOW = Duration.ofMillis(150);
+
+    /** A balancer gives a frozen node searches for about this long, and then sends them all to the others at once. */
+    private static final Duration HELD_BY_A_FROZEN_NODE = Duration.ofSeconds(2);
+
     /** After so many nodes are lost, the queues of the first seconds go by themselves, as takeovers end and clients move. */
     private static final double OUTAGE = 0.2;
 
     private static final long SETTLING_NANOS = 4_000_000_000L;
 
+    private static final long PRESSED_NANOS = 5_000_000_000L;
     private static final long REVIEW_NANOS = 5_000_000;
 
     private final LongSupplier nanos;
@@ -39,12 +45,15 @@ public final class Admission {
     private volatile long reviewedAt;
     private volatile long settledAt;
     private volatile double absentShare;
+    private volatile double silentShare;
+    private volatile long pressedUntil;
 
     public Admission(LongSupplier nanos) {
         this.nanos = nanos;
         this.reviewedAt = nanos.getAsLong();
         this.settledAt = reviewedAt;
-        this.arrivals = new UsualRate(Duration.ofMillis(150), reviewedAt);
+        this.pressedUntil = reviewedAt;
+        this.arrivals = new UsualRate(SURGE_WINDOW, reviewedAt);
         this.routedAnswers = new UsualRate(Duration.ofMillis(400), reviewedAt);
         this.wideAnswers = new UsualRate(Duration.ofMillis(400), reviewedAt);
     }
@@ -63,6 +72,16 @@ public final class Admission {
     public void setAbsentShare(double share) {
         if (share >= OUTAGE && share > absentShare) settledAt = nanos.getAsLong() + SETTLING_NANOS;
         absentShare = share;
+    }
+
+    /** Of the nodes, those that have just stopped answering. What they held will come as one burst, which is no surge. */
+    public void setSilentShare(double share) {
+        silentShare = share;
+    }
+
+    /** Whether nodes are missing and some shard has just been full, so that work which can wait had better. */
+    public boolean isPressed() {
+        return absentShare > 0 && nanos.getAsLong() - pressedUntil < 0;
     }
 
     /** The nodes that are left share the clients of the others, which is no surge. */
@@ -136,6 +155,7 @@ public final class Admission {
         long now = nanos.getAsLong();
         (kind == SearchJobKind.WIDE ? wideAnswers : routedAnswers).onEvent(common.worst() <= 1, now);
         if (isCalm() && !congestion.isFull()) return;
+        if (congestion.isFull()) pressedUntil = now + PRESSED_NANOS;
         List<ShardId> shards = answered.get();
         FullShards named = namedBy(congestion, caller);
         for (FullShards known : knownTo(caller)) {
@@ -155,7 +175,8 @@ public final class Admission {
 
     private FullShards.Times timesAt(long now) {
         if (now - settledAt < 0) return FullShards.Times.SETTLING;
-        if (isOver(arrivals, SURGE)) return FullShards.Times.SURGE;
+        double resent = silentShare * (double) HELD_BY_A_FROZEN_NODE.dividedBy(SURGE_WINDOW);
+        if (isOver(arrivals, SURGE + resent)) return FullShards.Times.SURGE;
         return absentShare >= OUTAGE ? FullShards.Times.OUTAGE : FullShards.Times.USUAL;
     }
 

@@ -27,6 +27,14 @@ final class FullShards {
 
     private static final double RISE_NANOS = 4e9;
 
+    /**
+     * Clients have only so many connections. Once waiting searches hold them all, the queue stops growing short of an outage's lenience,
+     * nothing is refused, and every other search waits for a connection. So lenience also falls while wide searches wait this long.
+     */
+    private static final double STANDING_LEVEL = 0.8;
+
+    private static final double STANDING_FALL_NANOS = 1.5e9;
+
     /** Among hundreds of nodes, one hears from another about once a second. */
     private static final double LONG_MEMORY_NANOS = 3e9;
 
@@ -116,12 +124,18 @@ final class FullShards {
 
     void review(Times times, long elapsedNanos, long now) {
         // After an idle spell, the last level held only for a moment.
-        double refusedNanos = (1 - Admission.shareAt(worst())) * Math.min((double) elapsedNanos, FALL_NANOS / 8);
+        double heldNanos = Math.min((double) elapsedNanos, FALL_NANOS / 8);
+        double refusedNanos = (1 - Admission.shareAt(worst())) * heldNanos;
         double change = (double) elapsedNanos / RISE_NANOS - refusedNanos / FALL_NANOS;
+        double standingNanos = worstWide > STANDING_LEVEL ? heldNanos : 0;
         lenience = switch (times) {
             case USUAL -> Math.clamp(lenience + change, LAST_LENIENCE, FIRST_LENIENCE);
             case SURGE -> Math.clamp(lenience + change, LAST_LENIENCE, SURGE_LENIENCE);
-            case OUTAGE -> Math.clamp(lenience + change, LAST_LENIENCE, FIRST_LENIENCE_IN_AN_OUTAGE);
+            case OUTAGE ->
+                Math.clamp(
+                        lenience + change - standingNanos / STANDING_FALL_NANOS,
+                        LAST_LENIENCE,
+                        FIRST_LENIENCE_IN_AN_OUTAGE);
             case SETTLING -> Congestion.LIMIT;
         };
         for (Report report : byNode.values()) {

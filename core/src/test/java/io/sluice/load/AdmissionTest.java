@@ -77,6 +77,36 @@ class AdmissionTest {
         assertThat(share(WIDE, ALL)).as("but not for long").isLessThan(0.3);
     }
 
+    /** As when waiting searches hold all of the clients' connections. */
+    @Test
+    void aQueueThatStandsInAnOutageIsShortenedThoughItHasStoppedGrowing() {
+        admission.setAbsentShare(1.0 / 3);
+        traffic(5_000, 1);
+        Congestion standing = new Congestion(0, 1.5, Scope.EVERYBODY);
+        for (int i = 0; i < 200; i++) report(ALL, standing);
+        assertThat(share(WIDE, ALL)).isOne();
+        for (int i = 0; i < 600; i++) report(ALL, standing);
+        assertThat(share(WIDE, ALL)).isLessThan(0.1);
+    }
+
+    @Test
+    void whatAFrozenNodeHeldIsNoSurge() {
+        admission.setSilentShare(1.0 / 4);
+        surgeThen(ALL, new Congestion(1.5, 1.5, Scope.EVERYBODY));
+        assertThat(share(WIDE, ALL)).isOne();
+        assertThat(share(ROUTED, FIRST)).isOne();
+    }
+
+    @Test
+    void otherWorkWaitsOnlyWhileNodesAreMissingAndAShardIsFull() {
+        report(FIRST, new Congestion(0.5, 0, Scope.EVERYBODY));
+        assertThat(admission.isPressed()).isFalse();
+        admission.setAbsentShare(1.0 / 4);
+        assertThat(admission.isPressed()).isTrue();
+        traffic(6_000, 1);
+        assertThat(admission.isPressed()).isFalse();
+    }
+
     @Test
     void aNodesNewsHoldsForEveryShardThatItAnsweredFor() {
         surgeThen(ALL, new Congestion(2, 2, Scope.EVERYBODY));

@@ -3,6 +3,7 @@ package io.sluice.warmup;
 import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.sluice.capacity.LowPriority;
 import io.sluice.http.Vertxes;
 import io.sluice.load.Admission;
 import io.sluice.memory.MemoryBudget;
@@ -19,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -86,12 +88,18 @@ final class SurgeDrill {
     private static boolean becomesBusy(Duration window, BooleanSupplier wanted) {
         var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         while (wanted.getAsBoolean()) {
-            long before = system.getProcessCpuTime();
+            long before = workedNanos(system);
             LockSupport.parkNanos(window.toNanos());
-            double busyNanos = (double) (system.getProcessCpuTime() - before) / system.getAvailableProcessors();
+            double busyNanos = (double) (workedNanos(system) - before) / system.getAvailableProcessors();
             if (busyNanos >= BUSY_SHARE * (double) window.toNanos()) return true;
         }
         return false;
+    }
+
+    /** Compiling is no sign of load. Its time is by the clock, and so says nothing where the compiler has a low priority. */
+    private static long workedNanos(OperatingSystemMXBean system) {
+        long compiledMillis = LowPriority.HAS_CORES_TO_SPARE ? WarmUp.compiledMillis() : 0;
+        return system.getProcessCpuTime() - TimeUnit.MILLISECONDS.toNanos(compiledMillis);
     }
 
     private static boolean isRefusedAt(InetAddress address, int port) throws IOException {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -172,7 +173,8 @@ public final class WarmUp {
         while (!stopped) {
             Set<ShardId> due = slowStart.awaitDue(restEndMillis - uptimeMillis());
             if (!due.isEmpty()) warm(due, node);
-            rehearseWritesIfRested();
+            if (node.admission().isPressed()) Thread.sleep(NAP);
+            else rehearseWritesIfRested();
             drillOnceSearched(node);
             if (uptimeMillis() - savedAtMillis < SAVE_EVERY_MILLIS) continue;
             savedAtMillis = uptimeMillis();
@@ -188,11 +190,17 @@ public final class WarmUp {
             try {
                 LOG.debug(
                         "refused {} searches in a drill",
-                        SurgeDrill.run(SurgeDrill.CONNECTIONS, SurgeDrill.PAUSE, () -> !stopped));
+                        SurgeDrill.run(SurgeDrill.CONNECTIONS, SurgeDrill.PAUSE, () -> awaitRoom(node)));
             } catch (IOException | RuntimeException e) {
                 LOG.warn("could not warm up: {}", Failures.unwrap(e).toString());
             }
         });
+    }
+
+    /** A node that has just restarted may be all that a lost zone has left of its group. False once it has stopped. */
+    private boolean awaitRoom(Attached node) {
+        while (!stopped && node.admission().isPressed()) LockSupport.parkNanos(SurgeDrill.PAUSE.toNanos());
+        return !stopped;
     }
 
     /** A replica sees no real write. */
@@ -300,7 +308,7 @@ public final class WarmUp {
         return uptimeMillis() < SHARE_OF_LIMIT_UNREADY * slowStart.limit().toMillis();
     }
 
-    private static long compiledMillis() {
+    static long compiledMillis() {
         CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
         return compilers == null ? 0 : compilers.getTotalCompilationTime();
     }

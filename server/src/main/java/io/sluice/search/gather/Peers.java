@@ -3,6 +3,7 @@ package io.sluice.search.gather;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sluice.cluster.ClusterView;
+import io.sluice.cluster.Layout;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.load.Admission;
@@ -32,6 +33,9 @@ public final class Peers {
 
     private static final long REMINDER_NANOS = 1_000_000_000;
     private static final long LATELY_NANOS = 2_000_000_000;
+    /** By then a balancer has given up on a silent node, and sent its searches to the others. */
+    private static final long RESENT_WITHIN_NANOS = 4_000_000_000L;
+
     private static final double WEIGHT_OF_LATEST_CALL = 1.0 / 64;
 
     /** Told how a call is going, on the ticking thread, and at most once each unless it says otherwise. */
@@ -74,6 +78,7 @@ public final class Peers {
     private volatile double usualWideNanos;
     private volatile long calledOtherAt;
     private volatile boolean inOutage;
+    private volatile double absentShare;
 
     /** The executor runs its tasks one {@link #TICK} later. */
     public Peers(
@@ -100,9 +105,21 @@ public final class Peers {
                     .filter(node -> !node.alive())
                     .count();
             inOutage = absent >= 3 && 5 * absent >= layout.nodes().size();
-            admission.setAbsentShare(
-                    (double) absent / Math.max(1, layout.nodes().size()));
+            double dead = (double) absent / Math.max(1, layout.nodes().size());
+            // Nodes that have returned take no clients, and no calls, until they are warm.
+            absentShare = absentShare > dead ? Math.clamp(missingShare(layout), dead, absentShare) : dead;
+            admission.setAbsentShare(absentShare);
         });
+    }
+
+    private static double missingShare(Layout layout) {
+        int missing = 0;
+        int copies = 0;
+        for (Layout.Assignment shard : layout.shards().values()) {
+            missing += layout.missingReplicas(shard);
+            copies += 1 + shard.replicas().size();
+        }
+        return (double) missing / Math.max(1, copies);
     }
 
     long now() {
@@ -203,10 +220,14 @@ public final class Peers {
     /** Call it a few times a second. A silent node gets no searches, so only this finds that it is back. */
     public void pingSilentNodes() {
         long now = now();
+        int newlySilent = 0;
         for (Peer peer : others.values()) {
+            if (peer.fellSilentWithin(RESENT_WITHIN_NANOS, now)) newlySilent++;
             // Every node would keep dialling every absent one, and the layout will say when it is back.
             if (peer.silent(now) && cluster.layout().isAlive(peer.name)) ping(peer, now, now);
         }
+        admission.setSilentShare(
+                (double) newlySilent / Math.max(1, cluster.layout().nodes().size()));
     }
 
     private void ping(Peer peer, long expectedSince, long now) {
