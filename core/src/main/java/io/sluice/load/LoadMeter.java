@@ -22,6 +22,7 @@ public final class LoadMeter {
     private static final int COSTLY_PATIENCE = 6;
 
     private static final double SEARCHED_SHARE = 0.02;
+    private static final double FULL_SHARE = 0.85;
 
     /** A process's first searches load classes and read whole files, and may take seconds. */
     private static final long UNTRIED_NANOS = 500_000_000;
@@ -41,7 +42,8 @@ public final class LoadMeter {
     private long workedNanos;
     private double shardsPerWideCall = 5;
     private long settledAtNanos;
-    private boolean searched;
+    private double searchShare;
+    private long refusingUntilNanos;
     private long sampledWorkNanos;
     private long sampledAtNanos;
 
@@ -51,6 +53,7 @@ public final class LoadMeter {
         this.nanos = nanos;
         this.settledAtNanos = nanos.getAsLong();
         this.sampledAtNanos = settledAtNanos;
+        this.refusingUntilNanos = settledAtNanos;
         this.cheap = new Quoted(settledAtNanos);
         this.costly = new Quoted(settledAtNanos);
         this.shards = new ShardMeter(settledAtNanos);
@@ -86,6 +89,7 @@ public final class LoadMeter {
 
     /** For a search that was refused where it entered. What it would have cost other nodes counts here too. */
     public synchronized void onRefused(boolean isCostly, int shardCount) {
+        refusingUntilNanos = nanos.getAsLong() + (long) USUAL_OVER_NANOS;
         scheduler.countRefusal(
                 SearchJobKind.ofSearch(isCostly), isCostly ? shardCount / shardsPerWideCall : shardCount);
     }
@@ -98,16 +102,26 @@ public final class LoadMeter {
     }
 
     /** Whether searches have been taking a part of its processors that is worth protecting. A client's polling does not. */
-    public synchronized boolean isSearched() {
+    public boolean isSearched() {
+        return searchShare() >= SEARCHED_SHARE;
+    }
+
+    /** Whether its search threads have had no rest in the last second or so, or it has just refused a search. */
+    public synchronized boolean isFull() {
+        return nanos.getAsLong() - refusingUntilNanos < 0 || searchShare() >= FULL_SHARE;
+    }
+
+    /** Of its processors' time in the last second or so. */
+    public synchronized double searchShare() {
         long now = nanos.getAsLong();
         double elapsed = (double) (now - sampledAtNanos);
         if (elapsed >= USUAL_OVER_NANOS) {
             long worked = scheduler.workedNanos();
-            searched = (double) (worked - sampledWorkNanos) >= SEARCHED_SHARE * processors * elapsed;
+            searchShare = (double) (worked - sampledWorkNanos) / (processors * elapsed);
             sampledWorkNanos = worked;
             sampledAtNanos = now;
         }
-        return searched;
+        return searchShare;
     }
 
     public void onSearched(ShardId shard, long cpuNanos) {

@@ -1,14 +1,19 @@
 package io.sluice.os;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 
 /** Linux's calls that the JDK lacks. They are linked when the first is used. */
 public final class Libc {
+    /** More than any C library's {@code sched_param}. */
+    private static final long SCHED_PARAM_BYTES = 64;
+
     public static final MethodHandle GET_PRIORITY =
             function("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
     public static final MethodHandle SET_PRIORITY =
@@ -16,8 +21,30 @@ public final class Libc {
     public static final MethodHandle MADVISE =
             function("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
     private static final MethodHandle DUP = function("dup", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    private static final MethodHandle GET_SCHEDULER =
+            function("sched_getscheduler", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    private static final MethodHandle SET_SCHEDULER =
+            function("sched_setscheduler", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, ADDRESS));
 
     private Libc() {}
+
+    /** Or -1 if there is no such thread, or the call is not allowed. */
+    public static int schedulingPolicy(int thread) {
+        try {
+            return (int) GET_SCHEDULER.invokeExact(thread);
+        } catch (Throwable e) {
+            throw new LinkageError("cannot call sched_getscheduler", e);
+        }
+    }
+
+    /** For the policies that have no priority. The thread keeps its nice value. A call that is not allowed does nothing. */
+    public static void setSchedulingPolicy(int thread, int policy) {
+        try (Arena arena = Arena.ofConfined()) {
+            SET_SCHEDULER.invokeExact(thread, policy, arena.allocate(SCHED_PARAM_BYTES, Long.BYTES));
+        } catch (Throwable e) {
+            throw new LinkageError("cannot call sched_setscheduler", e);
+        }
+    }
 
     /** Another descriptor of the same file or socket, or -1 if the process has too many. */
     public static int duplicate(int descriptor) {

@@ -47,6 +47,18 @@ class LoadMeterTest {
     }
 
     @Test
+    void aNodeIsFullWhileItsThreadsHaveNoRestOrItRefusesSearches() {
+        work(100, 10, SearchJobKind.WIDE);
+        assertThat(meter.isFull()).isFalse();
+        work(100, 10, SearchJobKind.WIDE, SearchJobKind.WIDE);
+        assertThat(meter.isFull()).isTrue();
+        now += 1_000 * MILLI;
+        assertThat(meter.isFull()).isFalse();
+        meter.onRefused(false, 1);
+        assertThat(meter.isFull()).isTrue();
+    }
+
+    @Test
     void aNodeCountsAsSearchedOnlyWhileSearchesAreRealWork() {
         work(20, 1, SearchJobKind.ROUTED);
         now += 1_000 * MILLI;

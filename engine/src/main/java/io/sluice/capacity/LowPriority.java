@@ -4,6 +4,8 @@ import io.sluice.os.Libc;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -53,14 +55,21 @@ public final class LowPriority {
      */
     public static void forOptimizingCompiler() {
         if (!LINUX || HAS_CORES_TO_SPARE) return;
+        for (int thread : threadsNamed("C2 Compiler")) lower(thread, 2 * NICER_BY);
+    }
+
+    /** Linux's ids of this process's threads whose names begin so. */
+    static List<Integer> threadsNamed(String start) {
+        List<Integer> found = new ArrayList<>();
         for (File thread : Objects.requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0])) {
             try {
-                if (Files.readString(thread.toPath().resolve("comm")).startsWith("C2 Compiler"))
-                    lower(Integer.parseInt(thread.getName()), 2 * NICER_BY);
+                if (Files.readString(thread.toPath().resolve("comm")).startsWith(start))
+                    found.add(Integer.parseInt(thread.getName()));
             } catch (IOException _) {
                 // The thread has ended.
             }
         }
+        return found;
     }
 
     /** Threads with the priority of {@link #backgroundThreads}. */

@@ -3,6 +3,7 @@ package io.sluice.search;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.sluice.capacity.NetworkBatching;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterView;
 import io.sluice.index.LocalCopies;
@@ -97,6 +98,8 @@ public final class SearchService implements AutoCloseable {
         RemoteSearcher.offer(callReceiver, transport, bodies, LoopBacklog::onCallOnThisThread);
         new Relay(chooser, peers, bodies, budget).offer(transport);
         repeat(peers::pingSilentNodes);
+        NetworkBatching batching = new NetworkBatching("vert.x-event", System::nanoTime);
+        repeat(() -> batching.observe(load.isFull()));
         repeat(fixedViews::closeExpired);
         repeat(local::closeExpiredViews);
         repeat(() -> schemas.synonyms().tend(local::heldLeases));
