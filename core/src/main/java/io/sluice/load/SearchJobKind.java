@@ -9,7 +9,12 @@ public enum SearchJobKind {
     /** One node's part of a search of many shards. */
     WIDE(250, 12, 25, 64),
     /** A later step of a search. Refusing it would waste the earlier ones. */
-    FOLLOW_UP(100, 4_096, 100, 8);
+    FOLLOW_UP(100, 4_096, 100, 8),
+    /**
+     * A search of all of a large index that has only a few shards. It costs what a wide one does, so it has a queue of its own, which
+     * routed ones pass. Other nodes know it as routed.
+     */
+    UNROUTED(100, 100, 100, 8);
 
     /** The expected wait that is a {@link Congestion} of 1. */
     final long targetNanos;
@@ -29,6 +34,11 @@ public enum SearchJobKind {
 
     public static SearchJobKind ofSearch(boolean wide) {
         return wide ? WIDE : ROUTED;
+    }
+
+    /** The kind that other nodes know it as, and whose quote and level it counts in. */
+    SearchJobKind toldAs() {
+        return this == UNROUTED ? ROUTED : this;
     }
 
     /** The level of {@link Congestion} that such a wait is. */

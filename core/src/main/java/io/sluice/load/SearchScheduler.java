@@ -274,14 +274,14 @@ public final class SearchScheduler {
     public synchronized long waitNanos(SearchJobKind kind, Caller caller) {
         if (running.size() < threads && !hasWaiting()) return 0;
         long now = nanos.getAsLong();
-        return line.waitNanos(line.firstFlowOf(kind, caller, now), now);
+        return line.waitNanos(line.slowestFlowOf(kind, caller, now), now);
     }
 
     /** The same for the caller who would wait longest, counting only queues that have formed. */
     public synchronized long longestWaitNanos(SearchJobKind kind) {
         long longest = 0;
         for (Flow flow : line.flows()) {
-            if (flow.key.kind() == kind && flow.key.level() == 0 && !flow.fresh.isEmpty())
+            if (flow.key.kind().toldAs() == kind && flow.key.level() == 0 && !flow.fresh.isEmpty())
                 longest = Math.max(longest, line.waitNanos(flow, nanos.getAsLong()));
         }
         return longest;
@@ -296,11 +296,9 @@ public final class SearchScheduler {
         return workedNanos;
     }
 
-    /** By the clock, for the recent searches of the costlier kind. */
+    /** By the clock, for the recent searches of the costliest kind. */
     synchronized double meanJobNanos() {
-        return Math.max(
-                line.meterOf(SearchJobKind.ROUTED).meanNanos(),
-                line.meterOf(SearchJobKind.WIDE).meanNanos());
+        return Math.max(line.meanNanos(SearchJobKind.ROUTED), line.meanNanos(SearchJobKind.WIDE));
     }
 
     /** Those that have not started. */

@@ -70,6 +70,14 @@ final class WaitingJobs {
         return flowOf(kind, caller, 0, now);
     }
 
+    /** Of those that a call of that kind may join. */
+    Flow slowestFlowOf(SearchJobKind kind, Caller caller, long now) {
+        Flow own = firstFlowOf(kind, caller, now);
+        if (kind != SearchJobKind.ROUTED || meterOf(SearchJobKind.UNROUTED).meanNanos() == 0) return own;
+        Flow unrouted = firstFlowOf(SearchJobKind.UNROUTED, caller, now);
+        return waitNanos(unrouted, now) > waitNanos(own, now) ? unrouted : own;
+    }
+
     long waitNanos(Flow flow, long now) {
         return flow.waitNanos(guessFor(flow), now);
     }
@@ -84,7 +92,7 @@ final class WaitingJobs {
     }
 
     Congestion congestionFor(Caller caller, long now) {
-        Flow routed = firstFlowOf(SearchJobKind.ROUTED, caller, now);
+        Flow routed = slowestFlowOf(SearchJobKind.ROUTED, caller, now);
         Flow wide = firstFlowOf(SearchJobKind.WIDE, caller, now);
         double ofRouted = levelOf(routed, now);
         double ofWide = levelOf(wide, now);
@@ -117,9 +125,16 @@ final class WaitingJobs {
     }
 
     void countRefusal(SearchJobKind kind, double jobs) {
-        KindMeter meter = meterOf(kind);
-        meter.refused++;
-        refusedNanos += jobs * meter.meanNanos();
+        meterOf(kind).refused++;
+        refusedNanos += jobs * meanNanos(kind);
+    }
+
+    /** Of the costliest kind that other nodes know as this one. */
+    double meanNanos(SearchJobKind kind) {
+        double own = meterOf(kind).meanNanos();
+        return kind == SearchJobKind.ROUTED
+                ? Math.max(own, meterOf(SearchJobKind.UNROUTED).meanNanos())
+                : own;
     }
 
     String reasonFor(Flow flow, long now) {

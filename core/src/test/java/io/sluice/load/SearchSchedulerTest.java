@@ -53,6 +53,19 @@ class SearchSchedulerTest {
     }
 
     @Test
+    void routedSearchesPassThoseOfAWholeIndexOfFewShardsWhichAreStillRationed() {
+        routed.sending(200);
+        Client unrouted = rig.client(SearchJobKind.UNROUTED, 1.1).sending(1_650);
+        rig.run(10);
+        assertThat(routed.millis(99)).isLessThan(unrouted.millis(99) / 3);
+        unrouted.sending(5_000);
+        rig.run(5);
+        rig.run(5);
+        assertThat(unrouted.refused).isPositive();
+        assertThat(unrouted.millis(99)).isLessThan(250);
+    }
+
+    @Test
     void nothingIsRefusedOnABusyNodeOrInAShortBurst() {
         for (double[] busyAndSeconds : new double[][] {{0.85, 30}, {0.6, 1}, {3, 0.08}, {0.6, 10}}) {
             load(busyAndSeconds[0], 0.3);

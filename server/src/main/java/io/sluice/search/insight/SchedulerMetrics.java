@@ -19,6 +19,7 @@ public final class SchedulerMetrics {
                 case ROUTED -> "cheap";
                 case WIDE -> "costly";
                 case FOLLOW_UP -> "fetch";
+                case UNROUTED -> "unrouted";
             };
             Gauge.builder("sluice.search.queued", scheduler, it -> it.queued(kind))
                     .tag("lane", lane)

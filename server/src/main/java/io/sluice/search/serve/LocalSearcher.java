@@ -316,7 +316,7 @@ public final class LocalSearcher implements ShardSearcher {
     }
 
     private CompletableFuture<NodeResult> find(SearchContext task, TakenViews taken, Share share, int countLimit) {
-        SearchJobKind kind = SearchJobKind.ofSearch(task.wide());
+        SearchJobKind kind = taken.kindFor(task);
         Supplier<CompletableFuture<LuceneSearch.Result>> search = () -> submit(
                 kind, task, taken, cancellation -> lucene.search(task, taken.open, share, countLimit, cancellation));
         if (task.body().profiled()) return Cancellable.map(search.get(), result -> profiled(result, taken));

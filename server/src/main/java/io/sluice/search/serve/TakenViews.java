@@ -6,6 +6,7 @@ import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
 import io.sluice.index.ShardView;
+import io.sluice.load.SearchJobKind;
 import io.sluice.query.ltr.Ranker;
 import io.sluice.search.lucene.OpenShard;
 import io.sluice.search.message.CallProfile;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The views that one call has taken, in the order of their ranks. One thread adds them, before any other sees it. */
 final class TakenViews {
+    /** In a smaller one, a search of everything costs little more than a routed one. */
+    private static final long LEAST_DOCS_OF_A_LARGE_INDEX = 500_000;
+
     private record Taken(ShardRef ref, SharedView view, IndexMetadata index, Freshness freshness) {}
 
     final List<ShardId> ids = new ArrayList<>();
@@ -53,6 +57,15 @@ final class TakenViews {
         checkpoints.add(view.view().checkpoint());
         named.add(new ResultCache.Shard(shard.index(), ref.number(), ref.rank()));
         all.add(new Taken(ref, view, index, freshness));
+    }
+
+    /** A call does not say whether its search was routed, but one that needs every shard of an index hardly was. */
+    SearchJobKind kindFor(SearchContext task) {
+        if (task.wide() || open.isEmpty() || open.size() < indices.getFirst().shards())
+            return SearchJobKind.ofSearch(task.wide());
+        long docs = 0;
+        for (OpenShard shard : open) docs += shard.reader().maxDoc();
+        return docs >= LEAST_DOCS_OF_A_LARGE_INDEX ? SearchJobKind.UNROUTED : SearchJobKind.ROUTED;
     }
 
     ShardRef ref(int position) {
