@@ -151,7 +151,7 @@ public final class IndexResources implements AutoCloseable {
         return resident;
     }
 
-    MergeLanes mergeLanes() {
+    public MergeLanes mergeLanes() {
         return mergeLanes;
     }
 

@@ -6,6 +6,7 @@ import io.sluice.cluster.NodeStatus.CopyStatus;
 import io.sluice.cluster.NodeStatus.PrimaryState;
 import io.sluice.cluster.NodeStatus.PrimaryStatus;
 import io.sluice.id.ShardId;
+import io.sluice.index.writer.MergeLanes;
 import io.sluice.load.Duties;
 import io.sluice.load.Duty;
 import io.sluice.load.IndexingTotals;
@@ -23,12 +24,16 @@ import java.util.Map;
 
 /** Tells the {@link LoadMeter} what this node is doing besides searching, each time that its status is made. For one fiber. */
 final class LoadWatch {
+    /** A writer that searches for this much of its processors' time is doing a lost replica's work. */
+    private static final double STANDING_IN_SHARE = 0.2;
+
     private final Clock clock;
     private final ClusterMember cluster;
     private final Replication replication;
     private final WarmthReporter warmth;
     private final LoadMeter meter;
     private final Primaries writes;
+    private final MergeLanes merges;
     private final Duties duties = new Duties();
     private final WithheldTime withheld = WithheldTime.ofThisMachine();
 
@@ -38,13 +43,15 @@ final class LoadWatch {
             Replication replication,
             WarmthReporter warmth,
             LoadMeter meter,
-            Primaries writes) {
+            Primaries writes,
+            MergeLanes merges) {
         this.clock = clock;
         this.cluster = cluster;
         this.replication = replication;
         this.warmth = warmth;
         this.meter = meter;
         this.writes = writes;
+        this.merges = merges;
     }
 
     NodeLoad given(List<CopyStatus> copies, List<PrimaryStatus> primaries) {
@@ -55,10 +62,9 @@ final class LoadWatch {
         duties.onPrimaries(!primaries.isEmpty(), takingOver, writes.delayMillis(), now);
         duties.onSpread(!primaries.isEmpty() && copies.stream().anyMatch(this::isSpread));
         List<ShardId> cold = warmth.coldAmong(copies);
-        meter.setDuty(
-                warmth.isOnlyWarmingUp(copies)
-                        ? Duty.WARMING_UP
-                        : duties.duty(primaries.stream().anyMatch(this::isShorthanded), now));
+        boolean shorthanded = primaries.stream().anyMatch(this::isShorthanded);
+        meter.setDuty(warmth.isOnlyWarmingUp(copies) ? Duty.WARMING_UP : duties.duty(shorthanded, now));
+        merges.setSearchesFirst(shorthanded && meter.searchShare() >= STANDING_IN_SHARE);
         meter.setWithheldShare(withheld.share(now));
         Map<ShardId, Long> seqNos = new HashMap<>();
         for (CopyStatus status : copies) {

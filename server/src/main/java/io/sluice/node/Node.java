@@ -290,7 +290,8 @@ final class Node {
                 replication,
                 new WarmthReporter(fibers, cluster, slowStart),
                 searches.load(),
-                primaries);
+                primaries,
+                resources.mergeLanes());
         fibers.start(() -> status.keepCurrent(replication, load, cluster::statusChanged));
         fibers.start(() -> chores.tendDisk(disk, host, status));
         fibers.start(chores::tendBucket);

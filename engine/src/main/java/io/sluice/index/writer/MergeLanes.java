@@ -19,12 +19,18 @@ public final class MergeLanes {
     private final Lane small;
     private final Lane medium;
     private final Lane large;
+    private volatile boolean searchesFirst;
 
     public MergeLanes(int cores, Executor threads) {
         this.threads = threads;
         this.small = new Lane(Math.clamp(cores / 2, 2, 16));
         this.medium = new Lane(Math.clamp(cores / 4, 1, 4));
         this.large = new Lane(Math.clamp(cores / 8, 1, 2));
+    }
+
+    /** While they do, all but the small merges {@linkplain MergeRests rest}. Without those, searches would soon cost more. */
+    public void setSearchesFirst(boolean first) {
+        searchesFirst = first;
     }
 
     /** Queues a merge. The queue is bounded by the node's segments, since none is in two merges. */
@@ -44,6 +50,10 @@ public final class MergeLanes {
         private Ticket(Lane lane, Runnable merge) {
             this.lane = lane;
             this.merge = merge;
+        }
+
+        boolean givesWay() {
+            return searchesFirst && !lane.equals(small);
         }
 
         /** Lets the next merge start, because this one has only waiting left to do. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.lucene.index.CodecReader;
@@ -81,8 +82,9 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
     private synchronized void submit(MergeSource source, WatchedMerge merge) {
         Job job = new Job(source, merge, holding);
         jobs.add(job);
-        job.ticket = home.mergeLanes().submit(merge.estimatedMergeBytes, job);
-        merge.aborted.thenRun(job.ticket::skipQueue);
+        MergeLanes.Ticket ticket = home.mergeLanes().submit(merge.estimatedMergeBytes, job);
+        job.ticket = ticket;
+        merge.aborted.thenRun(ticket::skipQueue);
         if (cancelled) merge.setAborted();
     }
 
@@ -217,9 +219,10 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
         private final WatchedMerge merge;
         private final boolean needsAdmission;
         private final List<String> created = new ArrayList<>();
-        private MergeLanes.@Nullable Ticket ticket;
+        private volatile MergeLanes.@Nullable Ticket ticket;
         private @Nullable Runnable giveRoomBack;
         private @Nullable List<IndexFile> written;
+        private @Nullable MergeRests rests;
         private long bytesUnchecked;
         private boolean outOfRoom;
 
@@ -234,6 +237,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
             RUNNING_HERE.set(this);
             try {
                 if (!merge.isAborted()) giveRoomBack = room.claim(merge);
+                rests = new MergeRests(System::nanoTime, LockSupport::parkNanos);
                 directory.merge(this, () -> source.merge(merge));
                 // Lucene leaves the files of a merge that was aborted halfway until the writer closes.
                 if (outOfRoom) created.forEach(directory::deleteFile);
@@ -272,6 +276,13 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
             if (bytesUnchecked < CHECK_ROOM_EVERY_BYTES) return;
             bytesUnchecked = 0;
             room.requireMargin(merge);
+            // Once the segment is written, Lucene may hold the writer's lock.
+            if (written == null) Objects.requireNonNull(rests).restWhile(this::givesWay);
+        }
+
+        private boolean givesWay() {
+            MergeLanes.Ticket own = ticket;
+            return own != null && own.givesWay() && !merge.isAborted();
         }
 
         /** Any other exception would close the writer, though no file that it uses is harmed. */
