@@ -185,6 +185,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Thousands of shards](thousands-of-shards.md): an incremental planner, resting primaries, and takeovers in turns.
 - [The late spells of an overload](late-spells.md): a storm of connections, the generator's own stalls, and how long a burst may be.
 - [The slowest group](slowest-group.md): why 300 machines answered a third, and what a full group's writer and relays wasted.
+- [What full nodes wasted](using-every-copy.md): declines, hedges and switches of threads in an overload or a lost zone, and whose time a frozen replica's is.
 - [What a node's second minute spent](second-minute.md): a drill that only busy nodes need.
 - [Why small searches cost more than in 0.5.0](standard-traffic.md): the drill, more code, and fewer wake-ups.
 - [The Helm chart](kubernetes.md): how a node learns its zone, and a test with no container.
