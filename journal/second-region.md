@@ -89,7 +89,7 @@ With `LeaderProofs`, the replay of the tail or the wait for the leader's last wr
 
 ## Figures
 
-Commit 0b08d2b0, one run each, with both regions on four cores of a busy machine. The updates are the standard 1,000 a second on 16 shards with three replicas. The searches and the catalog are far smaller than the standard ones. [The manual](../docs/performance.md#a-second-region) has a later run with twelve nodes a side. There the follower made 65 to 71 requests a second to the leader's store, which took it over its cap of 120, and the leader's acknowledgments were slow during merges. So a follower can slow its leader's writes, which it was not to do.
+Commit 0b08d2b0, one run each, with both regions on four cores of a busy machine. The updates are the standard 1,000 a second on 16 shards with three replicas. The searches and the catalog are far smaller than the standard ones. The follower then still read the whole log.
 
 ```sh
 bin/sluice up --dir D --regions 2 --nodes 4 --zones 2 --store-rps 120 --heap 900m
@@ -110,6 +110,29 @@ Under that traffic a planned promotion took 5.2 s and lost nothing, and a forced
 The importer first hedged its reads of packs, as a replica does. Short runs then sent up to 1.36 times the stored bytes, and at most 1.01 without.
 
 With one shard of 200 MB, a pause during which it grew by 12 MB cost 13 MB, and following back after a switch 16 kB. A merge of 340 MB over a link of about 6 MB/s outlasted the leader's wait. The follower was about 1 s behind until then, and once 8.6 s.
+
+### Twelve nodes a side
+
+Commit e2d2305f ran three times on the standard traffic, with both regions on 32 cores. The first column is one run of d7c0d325 on another day, which did not take turns with them. In the first two runs the host kept the cores waiting, for a quarter to a third as long as they worked. Routed searches then had a p99 of 1 to 11 s, with or without a follower, against 12 and 22 ms in the third.
+
+```sh
+bin/sluice up --dir D --regions 2 --nodes 12 --zones 3 --store-rps 120 --heap 2g
+bench/regions D --items 200000 --markers 30 --warm-up 40s --duration 15s
+bench/regions D --reuse --markers 30 --warm-up 4s --duration 20s --force-merge-at 3
+```
+
+| | Target | Before | Steady | Every shard merges |
+|---|---|---|---|---|
+| Requests a second to the leader's store | 120 | 124 to 128 | 69, 70, 72 | 89, 91, 95 |
+| The follower's part of them | | 65 to 71 | 18, 18, 18 | 25, 24, 29 |
+| Requests that either store refused | | | None | None |
+| The leader's acknowledgment p99, ms | 300 | 230; 1,732 in merges | 258, 268, 217 | 240, 228, 217 |
+| The same with the follower paused, in the first two runs | | | | 231, 230 |
+| The follower's freshness p99, s | 3 | 1.68; 1.86 in merges | 1.83, 1.85, 1.69 | 1.77, 1.78, 1.70 |
+| Bytes across the link, for each that the leader stores | 1.2 | 0.98; 1.00 | 0.96, 0.91, 0.99 | 0.99, 0.99, 0.99 |
+| Requests a second to the follower's store | 120 | 31 to 41 | 35, 36, 35 | 44, 42, 40 |
+
+Single seconds of the merges had up to 151 requests, which the store's burst took. One planned promotion under that traffic took 8.5 s.
 
 ## What is left
 
