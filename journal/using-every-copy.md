@@ -8,7 +8,7 @@ Real runs here had nodes of one core. Those with four nodes were on a busy machi
 
 | Seen on four nodes | Cause |
 |---|---|
-| In the first second of an overload a node declined 1,700 to 2,000 calls, and ran 400 to 490 | A gatherer knew only each copy's mean wait, which was still short. So every search tried every copy. The network thread goes before searches, so the queues then stood still |
+| In the first second of an overload a replica declined 1,700 to 2,000 calls, and ran 400 to 490 | A gatherer knew only each copy's mean wait, which was still short. So every search tried every copy. The network thread goes before searches, so the queues then stood still |
 | Up to 120 hedges a second from each node throughout | Every call to a full shard is late. A hedge must start within 10 ms, so hardly any could |
 | The writer was a quarter idle while 5,900 searches a second were refused | It took only what the replicas declined, and calls to a full shard accept its usual wait |
 | 180 refusals after a replica froze, at waits under 200 ms | The balancer sent again, all at once, what that node held. That counted as a surge |
@@ -54,7 +54,7 @@ A node that has just restarted also drills for a surge and rehearses writes, eac
 
 ### Whose time a frozen replica's is
 
-It is the balancer's. What enters that node waits 1 to 2 s, and is about 1% of a spell of 20 s, so the p99 lands on either side of it by chance. In three quiet runs the searches that entered elsewhere had routed p99s of 22 to 35 ms, and whole-catalog ones of 42 to 92. Those of the spell before were no lower.
+It is the balancer's. What enters that node waits 1 to 2 s, and is about 1% of a spell of 20 s, so the p99 lands on either side of it by chance. In four quiet runs, two of them on the old code, the searches that entered elsewhere had routed p99s of 22 to 35 ms, and whole-catalog ones of 42 to 92. None was over 1.5 times that of the spell before.
 
 ## What a refusal costs
 
@@ -84,7 +84,7 @@ A merge has the priority of a search. While a writer's shard lacks half its repl
 
 A writer of two cores had lost its only replica, and four clients sent it costly searches while it merged 260 MB. With the rests, the merge took 10 to 13% of a core and 90 searches a second were answered. Without them it took 31 to 46%, and a sixth of the searches were lost to it. Those were separate runs, whose rates do not compare.
 
-**In an earlier run the same build did not rest.** Its replica had been gone for four minutes, and its node had been the controller. We take it that the layout no longer listed that replica, so that it did not count as missing. We did not confirm that.
+**In an earlier run the same build did not rest.** Its replica had been gone for four minutes. After `--replace-after`, 60 s, a replica that no node can take is presumably no longer listed, and so does not count as missing. We did not confirm that.
 
 ## Cheap searches behind costly ones
 
