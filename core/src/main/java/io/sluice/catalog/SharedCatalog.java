@@ -242,6 +242,8 @@ public final class SharedCatalog implements CatalogService {
             try {
                 stored.refresh();
                 caughtUp = Math.max(caughtUp, join);
+                // Those that came during that read wait for the next.
+                stored.hurryOnce();
                 return;
             } catch (SluiceException | CorruptDataException _) {
                 fibers.sleep(RETRY_MILLIS);

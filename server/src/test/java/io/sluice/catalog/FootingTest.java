@@ -88,7 +88,10 @@ final class FootingTest {
         assertThat(world.runUntil(node.refresh()::isDone, 300)).isFalse();
 
         node.onJoined();
-        assertThat(world.runUntil(node::hearsOfChanges, 100)).isTrue();
+        world.runFor(10);
+        CompletableFuture<Catalog> askedMeanwhile = node.refresh();
+        assertThat(world.runUntil(node::hearsOfChanges, 90)).isTrue();
+        assertThat(world.runUntil(askedMeanwhile::isDone, 100)).isTrue();
     }
 
     private CatalogService.Change change(SharedCatalog node) {
