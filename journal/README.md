@@ -198,6 +198,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Kinds of request and fault that found bugs](kinds-that-found-bugs.md): which generated test draws each.
 - [Stalls that stay](stalls-that-stay.md): why some have no safe fix.
 - [An independent check of 0.4.0](independent-check.md): features in combination, under faults.
+- [An independent check of 0.6.0](release-check-0.6.0.md): each promise with its rule, and what the check found.
 - [Judging a history](judging-histories.md): how `sluice check` decides.
 - [Widening the checks](widening-the-checks.md): faults that hours of checks had missed, and the write path in the simulator.
 - [Bugs found by the checks](bugs-found-by-checks.md): each with its fix, and the bugs planted to test the checks.

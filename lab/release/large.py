@@ -298,7 +298,7 @@ class Large(Stage):
         self.watched = None
 
     def flood(self):
-        """More costly searches than the nodes can answer. The shoppers' answers must stay right, and a refusal must say when to come back."""
+        """More costly searches than the nodes can answer, with a replica paused and a merge under way. The shoppers' answers must stay right."""
         end = time.monotonic() + 8
 
         def hammer(number):
@@ -329,7 +329,12 @@ class Large(Stage):
                     )
                     time.sleep(0.3)
 
-        with ThreadPoolExecutor(400) as pool:
+        merge = f"{INDEX}/_forcemerge?max_num_segments=2&wait_for_completion=false"
+        self.door.send("POST", merge)
+        with (
+            self.paused(self.east, [self.a_replica()]),
+            ThreadPoolExecutor(400) as pool,
+        ):
             list(pool.map(hammer, range(400)))
 
 
