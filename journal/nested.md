@@ -121,6 +121,18 @@ We had expected scored searches to halve. But a word's bound is twice its usual 
 
 **[Reading 32 families' bits before using any](patches/families-fetched-ahead.patch) gained nothing**, though it was in those runs. Listing children is a sixth of a filter's work, and we took it for trips to memory that waited for each other. It had 1,116 samples against 1,125, and filters and facets took 0.96 to 1.02 times the CPU.
 
+At `6b53ae98`, `bench/offer-cost.py --searches 500 --warming 20 --seed 2` had a million listings on three busy cores, and every answer equalled OpenSearch's. **The mix is just within a third of its CPU, by 0.30, 0.38 and 0.27, and three kinds are not.**
+An earlier run had 0.24, when OpenSearch was less warm. The machine's load differed from that of the earlier table, so the two say little about the builds.
+
+| ms of CPU | Sluice | OpenSearch 3.5 | To OpenSearch | To flat |
+|---|---|---|---|---|
+| All five kinds mixed | 2.2, 2.5, 2.0 | 7.4, 6.7, 7.3 | 0.31 | 0.74 |
+| A filter of offers | 1.5, 1.4, 1.5 | 3.7, 3.4, 3.9 | **0.40** | 0.76 |
+| Scored by offers | 4.4, 4.4, 4.7 | 8.1, 9.1, 9.1 | **0.51** | 0.69 |
+| Sorted by the cheapest | 2.1, 1.9, 1.7 | 9.3, 9.6, 9.2 | 0.21 | 0.70 |
+| Facets with `reverse_nested` | 2.3, 2.0, 2.3 | 9.6, 7.4, 8.9 | 0.25 | 0.80 |
+| Inner hits | 1.7, 2.2, 1.9 | 4.7, 5.3, 5.5 | **0.38** | 1.09 |
+
 ## Next steps
 
 - Ranges of offers are estimated even where a rare word of the listing leads, which is 4% of a filter's work. A nested sort opens Lucene's scorers again for its page.

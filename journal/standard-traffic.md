@@ -2,6 +2,7 @@
 
 Twelve nodes of `ed745173` took 17 to 27% more CPU than 0.5.0 under the standard traffic, and searches of nested offers 7 to 19% more. Nobody knew why.
 **There is no one cause.** The drill for surges is the largest where it runs. The rest is more code, compiled once and then run with cold caches.
+**The standard traffic still takes 4 to 9% more than in 0.5.0**, so that target is missed. Nested and vector searches are about level once warm.
 
 ## Method
 
@@ -56,6 +57,31 @@ Blocks outside the heap, vector loops, the change feed, the access guard and the
 | Three streams became loops | 0.8 | Under the noise |
 
 The nested mix on 100,000 listings took 1.07 to 1.11 times the release's CPU before these, and 1.01 to 1.09 after.
+
+## Where it stands
+
+A lone node of `1c14410a` ran beside 0.5.0 three times, and was measured from 50 to 127 s. A test suite may have shared its cores. Every search was answered, and none wrongly.
+
+| | `1c14410a` | 0.5.0 |
+|---|---|---|
+| The node's cores | **0.53, 0.58, 0.48** | 0.51, 0.56, 0.44 |
+| The compilers' CPU s since its start | 46, 48, 44 | 43, 45, 39 |
+| Routed p50, ms | 3.6, 3.4, 1.9 | 3.6, 3.4, 1.9 |
+| Routed p99, ms | 76, 45, 19 | 72, 45, 18 |
+| Freshness p99, ms | 1,128, 1,097, 1,085 | 1,102, 1,097, 1,055 |
+
+Before any change one such pair had 0.54 against 0.50, **so we cannot show that the whole node gained.** Two pairs of builds in between had 0.52 against 0.49, and 0.74 against 0.65 on cores that were fuller. Over half of what is left is the compilers'.
+
+| Side by side with 0.5.0, times its CPU | |
+|---|---|
+| The nested mix on 150,000 listings at `6b53ae98`: the first four rounds of 2,000 searches | 1.12 to 1.22 |
+| The next eleven | 1.00 in all, from 0.87 to 1.13 |
+| The same 100,000 vectors at `1c14410a`, after 85 s of warming, with no filter | 0.98, 0.92, 1.05 |
+| With a filter that passes a tenth | **1.06, 1.12, 1.05** |
+| A thousandth | 1.04, 0.96, **1.27** |
+| The far half | 1.02, 0.97, 0.95 |
+
+Their recall was equal. We did not look into the tenth.
 
 ## What failed
 
