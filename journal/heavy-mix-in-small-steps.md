@@ -4,7 +4,7 @@ The [heavy mix](speed-benchmarks.md#the-heavy-mix) took 0.178 of OpenSearch's CP
 
 | Share of the process | Where |
 |---|---|
-| 19% | Scoring and ranking, of which the formulas' own arithmetic was 2.5% and synonyms 1.3% |
+| 21% | Scoring and ranking, of which the formulas' own arithmetic was 2.5% and synonyms 1.3% |
 | 10% | Expanding fuzzy words, rewriting the result, and naming it for the caches |
 | 10% | Fetching, of which highlights were 4% |
 | 10% | HTTP, and handing the search between threads |
