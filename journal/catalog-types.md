@@ -85,7 +85,7 @@ The gain for dates is within the noise. We did not run OpenSearch again, and by 
 
 ## Warm, and led by points
 
-Most of the misses above were the compiler's. With 2,000 searches of each kind first, on a node that had served the heavy mix, ten of the 17 kinds took under half of OpenSearch's CPU. Places took 1.08 of it and shapes 1.55.
+Most of the misses above were the compiler's. With 2,000 searches of each kind first, on a node that had served the heavy mix, ten of the 17 kinds took under half of OpenSearch's CPU. Places took 1.08 of it, shapes 1.55, the four kinds of range 0.60 to 0.92, and `_analyze` 0.69. That was `1823d830`, with `--searches 400 --warming 5` on three busy cores.
 
 | Change | Measured on | Before | After |
 |---|---|---|---|

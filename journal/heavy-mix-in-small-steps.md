@@ -27,7 +27,7 @@ Two nodes took the same searches at the same time, amid updates, on three cores 
 
 The last two changes gained nothing that this run can tell. They stay, since the work that they spare grows with a source's members and with a shard's segments.
 
-**A fuzzy word as one clause** changes rounding. Lucene flattened the spellings of several optional words into one sum, and now each word's sum is rounded first. Scores can differ in their last bit, and every strategy rounds alike.
+**A fuzzy word as one clause** changes rounding. Lucene flattened the spellings of several optional words into one sum, and now each word's sum is rounded first. Only the order of that sum differs, and every strategy rounds alike. In a comparison with the build before, 4 of 3,060 searches had a score that differed in its last bit.
 
 ## What gained nothing
 
@@ -37,6 +37,22 @@ The last two changes gained nothing that this run can tell. They stay, since the
 **Leaving a window to the contenders.** A scan of bits gave 32,768 documents before it looked at the page's last score. Stopping sooner moved none of six kinds by over 2%, since words lead those. It stays for [a lone `distance_feature`](catalog-types.md#warm-and-led-by-points).
 
 We also counted a cache of each fuzzy word's neighbours at about 1% of the mix, and did not build it. Most of an expansion is finding 50 terms in nine segments, which only united postings would spare.
+
+## Against OpenSearch
+
+`bench/heavy-mix --items 400000 --heap 3g` ran twice beside OpenSearch 3.5, and passed its checks both times. The generator shared the nodes' cores, and the machine's load average was 50 to 100. Ratios are of the rounds' medians.
+
+| | `c97560fa`, three cores, two minutes of warm-up | `1c14410a`, two cores, four minutes |
+|---|---|---|
+| ms of CPU a search of the mix | 2.86, 3.17, 3.02 | 2.93, 2.17, 3.25 |
+| OpenSearch's | 16.8, 13.8, 16.0 | 13.7, 13.3, 13.2 |
+| As a share; at random instants | **0.188; 0.30** | **0.221; 0.37** |
+| The worst kind, which is completion | **0.82** | 0.43 |
+| Kinds with a higher p50 or p99 | None | **`ranked_category`'s p99, by 3%** |
+
+**The sixth is not met.** The earlier 0.178 was of ten cores, so these runs do not show whether the gap has narrowed. Only the side-by-side figures above do, by 6 to 7% of the search threads.
+
+A turn of the mix lasts about a second, and one of completions a sixth of that, so a compilation or a refresh can decide it. One node's rounds differed by half. A run on quiet cores, with longer turns, is still owed.
 
 ## At random instants
 

@@ -63,6 +63,21 @@ On two shards of 200,000 listings and a busy machine, the first version added 0.
 
 No one part stands in the way. Of the search with the model, features of words are 13%, features of numbers 9%, building their scorers 7%, the trees 7%, and compiling the features 3%. A shard opens 30 features in each of its segments, for about eight hits there. Rescoring in a round of its own would score 25 hits in place of 41, but open as much.
 
+### Features of values, once for all shards
+
+Twelve of the 30 features are functions of five fields. Each had its own program and its own readers in every segment. `ValueFeatures` reads each value once, and computes each feature once for the hits of all of a node's shards. A hit that a batch leaves unknown is scored as before.
+
+`0130ae7b` and `f44fb8eb` took the script's searches at the same time, on three cores with a load average of 45 to 80. Each had six shards of 80,000 listings in 30 segments. The second build has other work in it too. All 6,952 of its scores that were compared equal XGBoost's.
+
+| ms of CPU added for each shard | Turn 4 | 5 | 6 |
+|---|---|---|---|
+| Before | 0.33 | 0.42 | 0.35 |
+| After | 0.29 | 0.37 | 0.30 |
+
+The third turn gave 0.54 and 0.45, while both were still compiling. **The target of 0.25 is still missed.** The same old code took 0.51 to 0.57 above, so smaller shards and another load explain more of the fall than the change does.
+
+Of a search with the model, features of words and flags are now 22%, of which phrases read positions for 6%. Features of values are 9%, the trees 7%, and compiling the features 4%. Sharing a term's scores between features, and holding positions in memory, were not tried.
+
 ## Storage
 
 | Option | Why, or why not |
