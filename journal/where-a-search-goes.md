@@ -95,6 +95,9 @@ Until a large heap had first filled, some young pauses took 30 to 113 ms. A node
 
 The second missed one pause because 550 MB of large arrays, soon dead, had pushed the free regions up. The last start also replayed past searches first, which the others had none of. The collector's own notice has replaced the timer.
 
+The cost depends on whether the host has backed the pages before, so single starts can mislead. In one pair side by side, neither build's pauses spent over 50 ms of CPU in the kernel. In another, the old build's spent up to 320 ms and the new one's 40.
+Their longest young pauses took 108 and 55 ms, on six full cores. In the three starts [below](#together), the longest took 23, 28 and 32 ms, and mixed ones up to 46.
+
 `-XX:+AlwaysPreTouch` was not taken. With 4.5 GB it took 0.1 s where the host had just backed those pages, and at 3.2 ms a megabyte it takes 15 s of CPU where the host has not. And an idle JVM then holds 4.9 GB in place of 64 MB, which a machine with many small nodes cannot spare.
 
 ## The first minute
@@ -107,3 +110,26 @@ The second missed one pause because 550 MB of large arrays, soon dead, had pushe
 
 So a restart is within twice the warm CPU, and a node with nothing to replay is just over. In 15 s of that minute the compilers took 12 to 21%, decoding postings 6%, and clearing new pages 4%.
 Met by the full rate at once, such a node keeps a few of its first, slow searches waiting for over 10 s. We did not mend that.
+
+## Together
+
+Commit `d14ad354`, which has other work too, ran beside release 0.5.0 with `bench/real-shard -- --warm-up 120s --duration 25s --envelope 8s --checks 60`. Each node had six cores, and a copy of the same listings.
+The test suite ran on other cores, with a load average of 55 to 85. No search failed, and none of 345 checked answers was wrong.
+
+| | `d14ad354`, heap of 4.5 GB | 0.5.0, heap of 8 GB |
+|---|---|---|
+| CPU ms a search | **1.17; 1.19; 1.21** | 2.17; 2.18; 2.24 |
+| The same search of an empty index | 0.44; 0.34; 0.42 | 0.50; 0.37; 0.42 |
+| On a full node, by the script's estimate | 0.81; 0.92; 0.87 | 1.76; 1.88; 1.90 |
+| Share of the real rate | 99 to 100% | 89 to 90% |
+| p99, ms | 15; 16; 18 | 47; 46; 45 |
+
+The release was 13% dearer than [on a quieter machine](first-touches.md#on-real-nodes), so these figures cannot be set against those. Two pairs did run side by side with `0130ae7b`, once each, on the same six cores at under half the rate.
+
+| CPU ms a search | `0130ae7b` | After |
+|---|---|---|
+| The usual mix, with `d14ad354` | 1.25 | 1.22 |
+| Three in ten by any word, and three in ten boosted, with `8c260446` | 2.32 | 2.22 |
+
+A lone node, which also fetches, took 1.49 and 1.48 ms on five cores with `8b4f3d64`, against a target of 1.3. One run of `d14ad354` took 1.30, but reached only 90% of the real rate, so **we do not count the target as met**.
+Fetching is 12% of such a node, and a third of that is unpacking.
