@@ -578,21 +578,21 @@ def a_rebuild_behind_a_cut_link(east, west):
 
 @story
 def a_paused_follower_is_green_and_its_copies_move(east, west):
-    create(east, "still")
-    west.follow("still")
-    wanted = agree(east, "still")
-    west.ok("POST", REPLICATION + "still/_pause", {})
-    until(lambda: west.call("GET", "/still/_count")[0] == 503, what="a refusal")
+    create(east, "idle")
+    west.follow("idle")
+    wanted = agree(east, "idle")
+    west.ok("POST", REPLICATION + "idle/_pause", {})
+    until(lambda: west.call("GET", "/idle/_count")[0] == 503, what="a refusal")
     time.sleep(2)
-    expect(west.ok("GET", "/_cluster/health/still")["status"], "green", "health")
-    drain = f"/_nodes/{west.holders('still', 0)[0]}/_drain"
+    expect(west.ok("GET", "/_cluster/health/idle")["status"], "green", "health")
+    drain = f"/_nodes/{west.holders('idle', 0)[0]}/_drain"
     west.ok("POST", drain)
     try:
         until(lambda: west.ok("GET", drain)["done"], 60, "the copies to move")
     finally:
         west.ok("DELETE", drain)
-    west.ok("POST", REPLICATION + "still/_resume", {})
-    soon(lambda: hits(west, "still"), wanted, "documents")
+    west.ok("POST", REPLICATION + "idle/_resume", {})
+    soon(lambda: hits(west, "idle"), wanted, "documents")
 
 
 @story
