@@ -113,4 +113,12 @@ Real clients have such pools too. So a node that admits searches up to a wait of
 
 1. A group is as strong as its two weakest nodes, and nothing adds a copy or pauses a merge when a zone goes.
 2. The waits that admission allows are longer than a client's pool can hold at this rate.
-3. Searches stalled for about a second when the controller, which also held a copy, was killed. We have not traced that.
+3. Searches stalled for about a second when the controller, which also held a copy, was killed. We later found a cause that fits, but do not know whether that run had the 503s which it needs.
+
+### A stall after the controller's death
+
+A node that has had a 503 in the last 10 s pauses a second between reads of the catalog. A node that joins a new controller must read it, and its searches wait for that. On five local nodes, after 4 s of stray 503s, the longest search after a kill took 1.0, 1.1 and 1.0 s. With no 503 it took 0.12 and 0.16.
+
+That read now skips the pause. This alone changed nothing, since searches that came during the read waited for the next one. With both reads hurried, the longest took 0.14, 0.13 and 0.11 s.
+
+The same wait remains while there is no controller. The node then reads every 1.5 s, and a search that comes during such a read waits for the next. It showed once in nine kills. Letting it go by the read that is under way would end that.

@@ -86,13 +86,50 @@ Each figure is one run on three cores of a machine whose load was 40 to 200. The
 
 The 2,600 were measured while the round was under way, and their restarts with the narrowed turns. The 10,000 needed the limit lifted.
 
+## The third round
+
+Ten thousand indices did not work yet. Near 5,800, 512 clients that created at once got 7 a second, and 784 of their tries timed out.
+
+**Most of the miss had been the machine.** On nine quiet cores the build of the second round resumed writes 1.2 s after a kill, and 18 s after a restart of all. The profiles are flat. The compiler is a fifth to two fifths of a failover or a restart, the S3 client a seventh at most, and opening Lucene's writer a twelfth.
+
+| Change | Why | By itself |
+|---|---|---|
+| A catalog keeps its indices in arrays, and checks only those that differ (`IndexTable`) | Each change went over all indices about ten times | Nothing shows at 2,600: 508 s of CPU for 518. We did not time 10,000 without it |
+| A small quiet shard leaves its pack with one PUT, and waits up to 1.5 s to share a head | It took three PUTs and two heads, and each head names all shards | In the 15 s that count as idle: 537 requests for 1,358, 6 MB for 22, and 0.38 cores for 0.49 |
+| One fiber looks in on resting primaries, and their problems are gathered less often | The timers were a sixth of an idle profile | At rest, 0.21 to 0.22 cores for 0.23 to 0.24. That is less than the profile promised |
+| A takeover that only waits for its pack and head lets the next begin | One writer took 170 shards a second, with cores to spare | In the simulator, 8.5 s for about 16. **On nine shared cores nothing shows** |
+| One index's status leaves out the other shards' costs | It was a ninth of the profile of creating 10,000 | Not timed |
+| After a restart of all, the node with most shards on its disk is the writer | A former writer that became the controller was passed over, and another fetched two thirds of all shards | No download, in the planner's test |
+
+We chose arrays over a persistent tree. Copying 10,000 references is cheap beside the PUT of the catalog, and it takes less code.
+
+### Measured
+
+The first two columns are one run each, side by side on nine quiet cores each, and "after" has only the first two changes. The others are 0130ae7b and 1c14410a in three alternating turns, on nine cores of a busy machine. There each failover came just after a restart, so the processes were cold.
+
+| 2,600 indices | Goal | Quiet: before | After | Busy: before | After |
+|---|---|---|---|---|---|
+| Failover, until the last of 40 shops takes writes, s | 3 | 1.2 | 1.3 | 1.9, 1.9, 2.2 | 1.8, 2.2, 2.1 |
+| Until every primary is active | | 7.5 | 7.3 | 11.0, 9.6, 12.4 | 11.9, 10.4, 10.1 |
+| Restart, until the last of 40 takes writes | 30 | 18.0 | 18.5 | 26.1, 21.6, 22.2 | 21.8, 27.9, 21.4 |
+| Until green | | 31.6 | 31.4 | 46, 36, 43 | 39, 45, 36 |
+| Cores of all nodes, 15 to 30 s after the last creation | 0.3 | 0.49 | 0.38 | 0.61 | 0.31 |
+| The same at rest | 0.3 | | | 0.24, 0.23, 0.23 | 0.22, 0.22, 0.21 |
+
+The busy figures of the last two rows are from three cores, and the first of them is one run. About two minutes after a restart every shard stores its manifest again, and the quiet clusters then took 1.13 and 0.78 cores.
+
+With the first two changes, 10,000 indices ran once on 14 quiet cores, with heaps of 2 GB. 256 clients created them in 214 s, and no request failed. Writes resumed 2.1 s after a kill, and every primary was active after 21 s. After a restart of all, writes took 17 s and green 59 s. Just after the creation the nodes took 0.83 cores.
+
+A primary takes about 120 KB of heap, so that writer's is three fifths full. The limit is therefore 10,000 shards for each whole group of four at 2 GB, and less with less heap. We first allowed 2,500 for each node, which would have given the one writer of seven nodes 17,500.
+
+On three cores, 200 writes a second just after a restart overload either build. Acknowledgments took 10 to 31 s, hundreds failed, and the writer was deposed.
+
 ## What stands in the way
 
-**Ten thousand indices still do not work**, so the limit stays at 1,000 shards for each node.
-
-- **Each change of the catalog goes over all indices about ten times**: to copy the maps, to weigh it, and to check versions. That is done again after each lost race. Near 5,800 indices, 512 clients that created at once got 7 a second, and 784 of their tries timed out. A catalog that shares its maps between versions, and knows what a change touched, would remove that.
-- **A node's status lists every copy.** Making and taking it in is a sixth of the writer's and the controller's CPU during creation.
-- **One node writes all its group's shards**, and each stored head names them all. A takeover costs about 25 ms of a cold process, with no step over a tenth. Only several writers would divide that.
-- A restart opens every copy, and is bound by CPU throughout.
+- **A takeover costs about 17 ms of a cold process, and two requests.** So all 2,600 cannot be active in 3 s on nine cores. Only shards that sleep without a primary would end that.
+- **One node writes all its group's shards.** After a failover has spread them, the planner gathers them again, which is a second takeover for each.
+- A restart opens every copy, and reads its manifest from the bucket. Keeping manifests on the disk would save a third of its requests, but a key alone does not show that the bucket is the same.
+- An idle cluster's time is spread over some 25 passes. The largest is the question about acknowledged writes, at an eighth.
+- Much of what a primary holds is outside the ledger. Only the limit on shards bounds it.
 
 The threshold of 200 shards was not tried at 1,000.
