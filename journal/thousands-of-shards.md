@@ -118,11 +118,11 @@ The first two columns are one run each, side by side on nine quiet cores each, a
 
 The busy figures of the last two rows are from three cores, and the first of them is one run. About two minutes after a restart every shard stores its manifest again, and the quiet clusters then took 1.13 and 0.78 cores.
 
-With the first two changes, 10,000 indices ran once on 14 quiet cores, with heaps of 2 GB. 256 clients created them in 214 s, and no request failed. Writes resumed 2.1 s after a kill, and every primary was active after 21 s. After a restart of all, writes took 17 s and green 59 s. Just after the creation the nodes took 0.83 cores.
+With the first two changes, 10,000 indices ran once on 14 quiet cores, with heaps of 2 GB. 256 clients created them in 214 s, and no request failed. Writes resumed 2.1 s after a kill, and every primary was active after 21 s. After a restart of all, writes took 17 s and green 59 s. Just after the creation the nodes took 0.83 cores. On nine busy cores, 1c14410a had 9,623 active after about six minutes, when our time on them ended. We have not put 10,000 under steady writes.
 
 A primary takes about 120 KB of heap, so that writer's is three fifths full. The limit is therefore 10,000 shards for each whole group of four at 2 GB, and less with less heap. We first allowed 2,500 for each node, which would have given the one writer of seven nodes 17,500.
 
-On three cores, 200 writes a second just after a restart overload either build. Acknowledgments took 10 to 31 s, hundreds failed, and the writer was deposed.
+On three cores, 200 writes a second just after a restart overload either build. The p99 of acknowledgments was 10 to 31 s, hundreds of writes failed, and in some runs the writer was deposed.
 
 ## What stands in the way
 
