@@ -65,6 +65,33 @@ We sampled the rate and the idle time twice a second, and logged each wait.
 - **A reindex leaves a third of the cores idle.** It spends 1.3 s on its record, its list and its first small rounds. Then a round of 24,000 takes about 400 ms, of which 150 are the last wait for the log, saving where the next round's writes go, and sending them.
   Saving that while the round before is still under way would fill part of the gap. We left it, since a round that meets an alias's switch is placed again.
 
+## Measured
+
+`bench/feeds --heap 3g -- --short 400000 --long 100000 --merge-wait 12s`, at `727577f2`, in turn on the same four cores of a busy machine. No answer was wrong.
+
+| | OpenSearch 3.5, µs | Sluice, µs | OpenSearch, thousands a second | Sluice | By medians: CPU; rate |
+|---|---|---|---|---|---|
+| Load, short | 83; 85; 89 | 57; 58; 60 | 44; 43; 41 | 58; 57; 51 | **0.68; 1.31** |
+| Reindex, short | 72; 68; 74 | 68; 66; 54 | 33; 35; 32 | 40; 40; 47 | **0.92; 1.21** |
+| Change, short | 99; 103; 95 | 60; 62; 59 | 38; 39; 43 | 57; 55; 55 | **0.61; 1.41** |
+| Load, long | 459; 427; 471 | 220; 190; 207 | 10.1; 10.1; 9.9 | 16.4; 17.2; 17.1 | 0.45; 1.69 |
+| Reindex, long | 462; 379; 354 | 167; 216; 209 | 5.7; 6.9; 6.9 | 17.2; 12.2; 13.0 | 0.55; 1.89 |
+| Change, long | 502; 576; 520 | 242; 243; 213 | 9.4; 7.2; 8.7 | 15.9; 16.4; 16.6 | 0.47; 1.88 |
+
+**Short listings still miss all six figures.** OpenSearch is faster on this machine than on the last round's, so the two tables do not compare. Here `0130ae7b` had 0.87, 1.03 and 0.74 of its CPU and 1.12, 1.27 and 1.34 times its rate, in two rounds under the profiler.
+
+`1c14410a` then took turns with both, while the test suite ran on the same cores. Its rates mean little, since a load's threads yield to such work. **A load and a reindex gained nothing there that shows in the medians.**
+
+| µs; thousands a second | OpenSearch | `0130ae7b` | `1c14410a` |
+|---|---|---|---|
+| Load | 100, 89, 78; 37, 36, 42 | 67, 63, 57; 37, 43, 39 | 67, 63, 53; 49, 33, 64 |
+| Reindex | 72, 73, 66; 32, 28, 29 | 76, 65, 63; 31, 34, 39 | 66, 68, 53; 39, 25, 50 |
+| Change | 114, 106, 97; 33, 36, 37 | 83, 80, 77; 40, 33, 43 | 68, 66, 70; 37, 32, 31 |
+
+So the gain that is certain is in changing text, which also uploads 850 bytes for a listing in place of 1,220. For the other two it is between nothing and a tenth or so.
+
+Four million were loaded at 64,400 a second for 54 µs each, and changed at 53,200 for 71. That was one run under the profiler, with the tokenizer, and with no OpenSearch beside it.
+
 ## What failed
 
 - **A tokenizer of our own for plain JSON** ([plain-json-tokens.patch](patches/plain-json-tokens.patch)), with Jackson for the rest. It agreed with Jackson on 60,000 damaged texts. Alone, a listing took 3.9, 4.0 and 3.8 µs with it and 4.4, 3.8 and 3.9 without, and made 15% less garbage. In the node it saved perhaps 0.5 µs there and as much in a bulk's action lines.
@@ -76,5 +103,5 @@ We sampled the rate and the idle time twice a second, and logged each wait.
 
 ## What stands in the way
 
-A listing still makes over 20 KB of garbage, and no step is a fifth of the whole. A reindex is a load with 4 µs more, while OpenSearch's is cheaper than its load. To reach 0.6 there it must lose a quarter.
+A listing still makes over 20 KB of garbage, and no step is a fifth of the whole. A reindex is a load with 4 µs more, while OpenSearch's is cheaper than its load. To reach 0.6 there it must lose a third.
 What is left to take is what is done twice: a source is packed for the log and for the segment, and terms and columns are written by a flush and again by a merge. Either needs a new format. A node also encodes and decodes what it sends to itself, which is 1 µs of a load and over 2 of a reindex.

@@ -106,6 +106,20 @@ The price is fourteen more segments in each search. A shop pays it all day if it
 
 We also weighed a rent that rises with a shard's rate of writes, with no thresholds. That would add segments in a sale too, when searches can least pay for them.
 
+## After cheaper changes of text
+
+The same command at `1c14410a`, in turn with the release on ten cores of a machine that ran the test suite. The store and the generators had two of those. [Short listings](short-listings.md) has the changes.
+
+| | Listings a second | KB uploaded for each | Routed search | Whole catalog | Freshness |
+|---|---|---|---|---|---|
+| The release | 7,189; 6,051; 6,751 | 6.8; 6.4; 6.9 | 9; 13; 9 | 28; 38; 25 | 1,260; 1,270; 1,240 |
+| Over two | 15,476; 15,426; 15,801 | 3.5; 4.5; 4.6 | 53; 42; 22 | 46; 42; 32 | 1,710; 1,700; 1,500 |
+
+**That is 2.3 times, and routed searches missed their 25 ms twice.** On quiet cores they had taken 16 to 22. We did not find out whether the machine or the deleted documents that a load now keeps made the difference.
+
+The two writers' processors bound the rate: they used 1.7 to 1.8 of their two cores, and the others 0.7 to 0.8. In a profile on shared cores a writer spent about 250 µs on a listing. A sixth was its compilers, a sixth requests and fibers, an eighth merges, and a twelfth packing the log.
+Three times would need about 180 µs, or more writers and the searches' p99 that comes with them. Spreading sooner would only warm the second writer earlier.
+
 ## What to try next
 
 - Hand over at once for a feed, since no quiet moment will come. That would save 12 of the first 35 s.
