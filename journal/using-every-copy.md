@@ -100,3 +100,32 @@ One node of two cores had 800,000 listings in one shard, and took 1,300 of the s
 | Two | 19 | 40 |
 
 We did not run it again on 31M listings.
+
+## The figures
+
+`sluice bench sale-day --nodes 8 --node-cores 1 --warm-up 80s --duration 20s --rows frozen,overload,zone-after-restart`, with seeds 1 to 3. Commit 1c14410a and release 0.5.0 ran side by side on a quiet machine, on 16 cores each, and changed halves between runs. No answer was wrong. The gains include all that has changed since that release. Pairs are routed searches, and then the search box's.
+
+| | Build | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| Searches a second as the zone goes, 50 to 54% busy | 1c14410a | 2,847 | 2,985 | 2,573 |
+| | 0.5.0 | 2,995 | 3,302 | 3,241 |
+| Without it: answered within 500 ms, % | 1c14410a | 99.99; 99.94 | **98.4; 96.9** | 99.96; **99.67** |
+| | 0.5.0 | 80; 75 | 65; 63 | 86; 53 |
+| The same in the worst spell of its return | 1c14410a | 99.99; **99.82** | 99.99; 99.91 | 100; 100 |
+| | 0.5.0 | 96; 65 | 60; 47 | 81; 37 |
+| Answers a second at three times capacity | 1c14410a | 5,455; 2,021 | 5,120; 1,937 | 5,347; 1,745 |
+| | 0.5.0 | 4,931; 628 | 5,176; 496 | 4,504; 595 |
+| % of the peak | 1c14410a | **82; 85** | **86**; 94 | **78; 75** |
+| | 0.5.0 | 72; 34 | 87; 28 | 94; 46 |
+| Their p99, ms | 1c14410a | **531; 868** | **457; 780** | **667; 1,159** |
+| | 0.5.0 | 2,916; 3,926 | 2,589; 3,318 | 3,652; 3,791 |
+| Acknowledgment; freshness p99 meanwhile, ms | 1c14410a | **625**; 1,165 | **450**; 1,103 | **1,067; 1,385** |
+| | 0.5.0 | 4,411; 6,509 | 2,662; 5,100 | 3,148; 5,370 |
+
+**The release was sent 5 to 26% more searches in the zone's row,** since each build's rate is set by how busy it is, compilers included. So that row flatters the new build. At one fixed and lighter rate, the code before these changes also answered everything.
+
+**The overload's p99s and acknowledgments are worse than [those of `d1d82466`](late-spells.md#the-result),** which met their targets at 16,700 searches a second. These runs were sent 24,000 to 27,600. In the one pair above, the code before these changes also did better on both. We have not found whether the higher rate or the batching is the cause, and that is the next thing to time.
+
+With a replica frozen, run 1 answered every search. Its p99s were 97 and 320 ms against 27 and 74, and 33 and 143 for what entered elsewhere. The release answered all in its three runs too.
+
+The row `sale`, with search-only nodes, ran once and met its targets for freshness and for the store's requests. Our own paging lost the lines of its first two spells, of `hot-group`, and of `frozen` in runs 2 and 3. Before these changes, `hot-group` answered every search in one quiet run, at p99s of 25 and 50 ms, and `sale` refused searches for its first 50 s. We did not run `zone` on eight nodes, nor `ramp`.
