@@ -98,3 +98,18 @@ Every change since 0130ae7b to a test, model or judge was read.
 | `lab/regions/judge.py` | `replay_spares_newer_writes` lost its exception | Stricter |
 
 The others only gained cases, or followed a changed signature.
+
+## The last runs
+
+They ran on f342e71e, whose product code is that of 1c14410a. They shared ten cores with each other and with the full tests, and the machine's load reached 150. None was repeated.
+
+| Command | Result |
+|---|---|
+| `lab/release/check.py --seed 61` | No violation, and every spoiled event was caught, but **incomplete**, after 8 min 37 s. Of the flood's 400 searches, 399 timed out with a 503 after 30 s, and none got a 429 |
+| The same, with only `large` and its `flood` | No violation. Of 1,127 searches, 915 got a 429 with `Retry-After` and 37 a 503. One act is too short to be complete |
+| `lab/regions/check.py --seed 61 --quick-compiler` | Passed, with 18 acts and 40,083 acknowledged writes |
+| `sluice check --seed 60610 --duration 2m` | **Failed `recovers`**, and also `memory_is_returned` and `bucket_is_clean`. No write was lost and no answer was wrong |
+
+In the failed run, a rebuild did not catch up within 90 s after `wipe_all` and `store_restart`. Its log says that the target took no copies, because the disk of a replica's node was full. That node has the check's disk of 400 MB, but no fault had filled it, and the other nodes held 3 to 20 MB. The same warning came once before any node was killed. An order of a job, and 2 MB of a node's memory, were left at the end, which the unfinished rebuild may explain. **The cause is not known.**
+
+Earlier, `sluice check --seed 6061 --duration 3m --quick-compiler` had passed on 6b53ae98. Each scene had passed by itself, `shop` also with `-Dsluice.test.shard.weight=100`.
