@@ -109,6 +109,11 @@ public interface ShardStorage {
         return null;
     }
 
+    /** The {@linkplain DiskReserve#floorBytes floor} of this node's disk, whose size a primary does not know. It does not block. */
+    default long diskFloorBytes() {
+        return 0;
+    }
+
     /** Tells a primary which of the nodes that may take over has the least disk to spare, if any has said. It does not block. */
     default void onTightestReplica(@Nullable ReplicaDisk replica) {}
 

@@ -322,6 +322,11 @@ public final class LuceneStorage implements ShardStorage {
     }
 
     @Override
+    public long diskFloorBytes() {
+        return headroom.floorBytes();
+    }
+
+    @Override
     public void onTightestReplica(@Nullable ReplicaDisk replica) {
         headroom.onTightestReplica(replica);
     }

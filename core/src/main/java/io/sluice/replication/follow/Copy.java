@@ -369,7 +369,8 @@ public final class Copy {
     CopyReport report() {
         CheckpointLoader current = loader;
         // However long its folder takes to open, it will load nothing older than it has heard of.
-        if (current == null) return new CopyReport(shard, latestId(), false, false, Crowding.NONE, List.of(), null);
+        if (current == null)
+            return new CopyReport(shard, latestId(), false, false, Crowding.NONE, List.of(), null, null);
         CheckpointId oldest =
                 applied == null ? current.loading() : current.storage().oldestInUse();
         return new CopyReport(
@@ -379,7 +380,8 @@ public final class Copy {
                 isStarved(),
                 current.storage().crowding(),
                 current.merges().reports(),
-                current.storage().spareDiskBytes());
+                current.storage().spareDiskBytes(),
+                current.storage().diskFloorBytes());
     }
 
     /** Not across a takeover, whose writes are what the copy is waiting for. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param starved its proof is running out while the store refuses its node's requests
  * @param merges the pending merges that it knows of
  * @param spareDiskBytes as {@link io.sluice.shard.ShardStorage#spareDiskBytes}
+ * @param diskFloorBytes as {@link io.sluice.shard.ShardStorage#diskFloorBytes}
  */
 public record CopyReport(
         ShardId shard,
@@ -23,7 +24,8 @@ public record CopyReport(
         boolean starved,
         Crowding crowding,
         List<MergeReport> merges,
-        @Tag(1) @Nullable Long spareDiskBytes) {
+        @Tag(1) @Nullable Long spareDiskBytes,
+        @Tag(2) @Nullable Long diskFloorBytes) {
     private record Reports(List<CopyReport> reports) {}
 
     public static byte[] encodeAll(List<CopyReport> reports) {

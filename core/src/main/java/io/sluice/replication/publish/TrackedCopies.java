@@ -189,9 +189,10 @@ final class TrackedCopies {
     ReplicaDisk tightestReplica(String self, Predicate<String> searchOnly, long now) {
         ReplicaDisk tightest = null;
         for (String node : new TreeSet<>(healthyReplicas(self, now))) {
-            Long spare = Objects.requireNonNull(heard.get(node)).report().spareDiskBytes();
+            CopyReport report = Objects.requireNonNull(heard.get(node)).report();
+            Long spare = report.spareDiskBytes();
             if (spare != null && !searchOnly.test(node) && (tightest == null || spare < tightest.spareBytes()))
-                tightest = new ReplicaDisk(node, spare);
+                tightest = new ReplicaDisk(node, spare, Objects.requireNonNullElse(report.diskFloorBytes(), 0L));
         }
         return tightest;
     }

@@ -68,8 +68,8 @@ final class TrackedCopiesTest {
     void theFullestDiskCountsOnlyWhileItsCopyMayTakeOver() {
         report("a", 1, true, -5L);
         report("b", 1, true, 70L);
-        assertThat(trackedCopies.tightestReplica("self", _ -> false, 0)).isEqualTo(new ReplicaDisk("a", -5));
-        assertThat(trackedCopies.tightestReplica("self", "a"::equals, 0)).isEqualTo(new ReplicaDisk("b", 70));
+        assertThat(trackedCopies.tightestReplica("self", _ -> false, 0)).isEqualTo(new ReplicaDisk("a", -5, 9));
+        assertThat(trackedCopies.tightestReplica("self", "a"::equals, 0)).isEqualTo(new ReplicaDisk("b", 70, 9));
         assertThat(trackedCopies.tightestReplica("self", _ -> false, 10_000)).isNull();
 
         report("a", 1, false, -5L);
@@ -89,7 +89,8 @@ final class TrackedCopiesTest {
                 false,
                 Crowding.NONE,
                 List.of(),
-                spareDiskBytes);
+                spareDiskBytes,
+                9L);
         trackedCopies.onReport(
                 node, CopyReport.decodeAll(CopyReport.encodeAll(List.of(sent))).getFirst(), 0);
     }

@@ -5,6 +5,7 @@ import io.sluice.shard.Crowding;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ReplicaDisk;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
@@ -88,8 +89,7 @@ public final class DiskHeadroom {
         return DiskReserve.bytes(of.totalBytes(), largestSegmentBytes.get());
     }
 
-    private Crowding pressureAt(long spareBytes) {
-        long floor = DiskReserve.floorBytes(space.totalBytes());
+    private Crowding pressureAt(long spareBytes, long floor) {
         if (spareBytes < floor) return Crowding.FULL;
         return spareBytes < Math.max(2 * floor, dataBytes / WARN_AT_ONE_IN) ? Crowding.CROWDED : Crowding.NONE;
     }
@@ -98,7 +98,7 @@ public final class DiskHeadroom {
     public @Nullable String problem() {
         DiskSpace now = space;
         long spare = spareBytes(now);
-        if (pressureAt(spare) == Crowding.NONE) return null;
+        if (pressureAt(spare, DiskReserve.floorBytes(now.totalBytes())) == Crowding.NONE) return null;
         String figures = "%,d MB are free, and %,d MB are kept for deletes, merges and replays"
                 .formatted(now.freeBytes() / 1_000_000, reserveBytes(now) / 1_000_000);
         long incomingMb = incomingBytes.get() / 1_000_000;
@@ -200,6 +200,10 @@ public final class DiskHeadroom {
             return unknown ? null : spareBytes(now);
         }
 
+        public long floorBytes() {
+            return DiskReserve.floorBytes(space.totalBytes());
+        }
+
         public void onTightestReplica(@Nullable ReplicaDisk replica) {
             tightestReplica = replica;
         }
@@ -207,7 +211,9 @@ public final class DiskHeadroom {
         /** The worse of this node's disk and the replicas'. */
         public Crowding pressure() {
             ReplicaDisk replica = tightestReplica;
-            return pressureAt(Math.min(spareBytes(space), replica == null ? Long.MAX_VALUE : replica.spareBytes()));
+            Crowding own = pressureAt(spareBytes(space), floorBytes());
+            if (replica == null) return own;
+            return Collections.max(List.of(own, pressureAt(replica.spareBytes(), replica.floorBytes())));
         }
 
         /**
@@ -228,12 +234,16 @@ public final class DiskHeadroom {
         private @Nullable Shortage shortageOf(long pending, long bytes, Use use, DiskSpace now) {
             if (now.totalBytes() == 0) return null;
             long spare = use == Use.DELETE ? now.freeBytes() - LEAST_FREE_BYTES : spareBytes(now);
-            ReplicaDisk replica = use == Use.DELETE ? null : tightestReplica;
-            boolean onReplica = replica != null && replica.spareBytes() < spare;
-            if (replica != null && onReplica) spare = replica.spareBytes();
             if (use == Use.COPY) spare -= DiskReserve.floorBytes(now.totalBytes());
-            if (pending <= spare) return null;
-            return new Shortage(replica != null && onReplica ? replica.node() : null, bytes <= spare);
+            String fullestReplica = null;
+            ReplicaDisk replica = use == Use.DELETE ? null : tightestReplica;
+            if (replica != null) {
+                // Each disk has its own floor: this one's may be more than all of a small replica's.
+                long onReplica = replica.spareBytes() - (use == Use.COPY ? replica.floorBytes() : 0);
+                if (onReplica < spare) fullestReplica = replica.node();
+                spare = Math.min(spare, onReplica);
+            }
+            return pending <= spare ? null : new Shortage(fullestReplica, bytes <= spare);
         }
 
         /** For room that writes have taken already. */

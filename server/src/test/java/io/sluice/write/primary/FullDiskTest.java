@@ -9,9 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.index.IndexResources;
 import io.sluice.index.Unaudited;
+import io.sluice.index.folder.DiskHeadroom;
 import io.sluice.index.folder.DiskSpace;
 import io.sluice.load.DiskReserve;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.shard.Crowding;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ReplicaDisk;
 import io.sluice.write.Operation;
@@ -193,12 +195,27 @@ class FullDiskTest {
     @Test
     void aReplicasFullDiskStopsWritesButNotDeletes() {
         tryWrite(1);
-        rig.storage.onTightestReplica(new ReplicaDisk("node-3", -1));
+        rig.storage.onTightestReplica(new ReplicaDisk("node-3", -1, DISK_BYTES / 20));
         assertRefused(sendImpatiently(listings(1)), "node [node-3]", "is full");
         assertThat(rig.write(delete("0", WriteCondition.NONE)).getFirst()).startsWith("DELETED");
 
-        rig.storage.onTightestReplica(new ReplicaDisk("node-3", 1 << 20));
+        rig.storage.onTightestReplica(new ReplicaDisk("node-3", 1 << 20, DISK_BYTES / 20));
         assertThat(tryWrite(1)).isTrue();
+    }
+
+    /** This disk's floor is 1.2 MB, which is more than the replica has at all. */
+    @Test
+    void aSmallerReplicaIsJudgedByItsOwnFloor() {
+        tryWrite(1);
+        DiskHeadroom.Share headroom = rig.storage.headroom();
+        rig.storage.onTightestReplica(new ReplicaDisk("node-3", 1_000_000, 50_000));
+        assertThat(headroom.tryReserve(100_000, DiskHeadroom.Use.COPY)).isNull();
+        assertThat(headroom.pressure()).isEqualTo(Crowding.NONE);
+
+        rig.storage.onTightestReplica(new ReplicaDisk("node-3", 1_000_000, 1_000_001));
+        assertThat(headroom.tryReserve(1, DiskHeadroom.Use.COPY)).isEqualTo(new DiskHeadroom.Shortage("node-3", false));
+        assertThat(headroom.tryReserve(1, DiskHeadroom.Use.WRITE)).isNull();
+        assertThat(headroom.pressure()).isEqualTo(Crowding.FULL);
     }
 
     /** Under a long refresh interval, each step of that would otherwise wait for 30 s. */
