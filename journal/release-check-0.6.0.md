@@ -110,6 +110,8 @@ They ran on f342e71e, whose product code is that of 1c14410a. They shared ten co
 | `lab/regions/check.py --seed 61 --quick-compiler` | Passed, with 18 acts and 40,083 acknowledged writes |
 | `sluice check --seed 60610 --duration 2m` | **Failed `recovers`**, and also `memory_is_returned` and `bucket_is_clean`. No write was lost and no answer was wrong |
 
-In the failed run, a rebuild did not catch up within 90 s after `wipe_all` and `store_restart`. Its log says that the target took no copies, because the disk of a replica's node was full. That node has the check's disk of 400 MB, but no fault had filled it, and the other nodes held 3 to 20 MB. The same warning came once before any node was killed. An order of a job, and 2 MB of a node's memory, were left at the end, which the unfinished rebuild may explain. **The cause is not known.**
+In the failed run, a rebuild did not catch up within 90 s after `wipe_all` and `store_restart`. Its log says that the target took no copies, because the disk of a replica's node was full. That node has the check's disk of 400 MB, but no fault had filled it, and the other nodes held 3 to 20 MB. The same warning came once before any node was killed. An order of a job, and 2 MB of a node's memory, were left at the end, which the unfinished rebuild may explain. The checker did not find the cause.
+
+`DiskHeadroom` keeps a rebuild's copies one floor short of what clients may write. It took that floor from the primary's disk, also where the room was a replica's. Here that was 1 GiB, out of a replica's 400 MB, so the target could never take a copy while clients' writes went on. The overload had nothing to do with it. The same slip made such a shard count as full for its merges and refreshes. A replica now reports its own floor (7158cf86), and `FullDiskTest` has a case that failed before. **That fix came after the runs above.**
 
 Earlier, `sluice check --seed 6061 --duration 3m --quick-compiler` had passed on 6b53ae98. Each scene had passed by itself, `shop` also with `-Dsluice.test.shard.weight=100`.

@@ -95,3 +95,7 @@ Their recall was equal. We did not look into the tenth.
 | Keeping a repeated body's compiled query until the next collection | About 2%, for bringing back the rules about the clock |
 | Writing an answer from the search thread | About 5%. Vert.x must still be told that the answer has ended, which is most of the work |
 | Other thresholds for the compilers | They would move work into or out of the benchmark's window, and save none |
+
+## Twelve nodes again
+
+After all this, twelve nodes of 9b22d344 [took turns with 0.5.0](../docs/performance.md#the-standard-traffic) on 14 cores, and took 13, 34 and 28% more CPU. The machine's other cores were full, but for the release's last turn. **So the gap at twelve nodes has not narrowed, and the drill was a wrong guess or only a part.** We did not read those nodes' threads, which is the next step.

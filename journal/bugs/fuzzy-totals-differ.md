@@ -20,3 +20,6 @@ Neither answer is wrong, and [the manual](../../docs/reference/edge-cases.md) al
 `TechniquesTest` compares these searches exactly with plain Lucene on the same segments, amid updates.
 
 We did not raise `max_expansions` in the compared searches, since four words over two fields could then pass the limit on clauses.
+
+**Again.** A longer run on 9b22d344, with 42,860 updates, failed that limit: three of 90 answers differed in each of two fuzzy kinds. We left the limit as it is. Fuzzy words had again been rewritten, so that build and 0130ae7b each took those two kinds beside OpenSearch, with about 17,000 updates. Both passed with the same counts: none of 300 answers differed before the updates, and in one of 120 a score drifted afterwards.
+That shows no change, but it did not reach the failure either. We did not narrow the six answers themselves.
