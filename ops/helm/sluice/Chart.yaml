@@ -2,6 +2,6 @@ apiVersion: v2
 name: sluice
 description: A search cluster with OpenSearch's API, whose only durable state is a bucket
 type: application
-version: 0.6.0
-appVersion: 0.6.0
+version: 0.7.0
+appVersion: 0.7.0
 kubeVersion: ">=1.27.0-0"

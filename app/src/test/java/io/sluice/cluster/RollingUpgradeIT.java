@@ -4,6 +4,7 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.binary.Formats;
 import io.sluice.launch.ClusterProcess;
 import io.sluice.launch.TestCluster;
 import java.io.IOException;
@@ -17,6 +18,8 @@ final class RollingUpgradeIT {
     private static final String NEXT_RELEASE = " -Dsluice.test.extra.levels=1";
     private static final String THIS_RELEASE = "";
     private static final String LEVEL = "/_cluster/feature_level";
+    private static final int THIS = Formats.highestLevel();
+    private static final int NEXT = THIS + 1;
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster("--nodes=2");
@@ -27,20 +30,20 @@ final class RollingUpgradeIT {
             {"settings": {"number_of_shards": 2, "number_of_replicas": 1}, "mappings": {"properties": {"run": {"type": "keyword"}}}}""");
         try (var clients = new SteadyClients(cluster, "items", "node-2")) {
             restart("node-1", NEXT_RELEASE, clients);
-            assertRefused("4", "the nodes [node-2] run a release without feature level 4");
+            assertRefused("" + NEXT, "the nodes [node-2] run a release without feature level " + NEXT);
             restart("node-2", NEXT_RELEASE, clients);
-            assertLevels(cluster.get(LEVEL).ok(), 3, 4);
+            assertLevels(cluster.get(LEVEL).ok(), THIS, NEXT);
             writeEveryKindOfObject("before");
 
             restart("node-1", THIS_RELEASE, clients);
             restart("node-2", THIS_RELEASE, clients);
-            assertLevels(cluster.get(LEVEL).ok(), 3, 3);
+            assertLevels(cluster.get(LEVEL).ok(), THIS, THIS);
             assertRestores("before");
 
             restart("node-1", NEXT_RELEASE, clients);
             restart("node-2", NEXT_RELEASE, clients);
-            assertLevels(cluster.call("PUT", LEVEL, "{\"level\": 4}").ok(), 4, 4);
-            assertRefused("3", "cannot be lowered");
+            assertLevels(cluster.call("PUT", LEVEL, "{\"level\": " + NEXT + "}").ok(), NEXT, NEXT);
+            assertRefused("" + THIS, "cannot be lowered");
             assertRefused("2.5", "a whole number");
             writeEveryKindOfObject("after");
 

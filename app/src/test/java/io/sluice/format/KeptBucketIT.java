@@ -56,7 +56,7 @@ class KeptBucketIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
     void opensWithItsMappingsAliasesDeletesAndLog(String release) throws IOException {
         replaceBucket(KeptBucket.load(release));
         cluster.start("node-1");
@@ -124,7 +124,7 @@ class KeptBucketIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+    @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
     void opensWithItsSnapshotRestoredIndexAndChangesInPlace(String release) throws IOException {
         replaceBucket(KeptBucket.load(release + "-snapshot"));
         assertNoDamage();

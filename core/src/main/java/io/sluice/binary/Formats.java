@@ -24,11 +24,16 @@ public final class Formats {
 
     public static final int FIRST_TAGGED = 6;
 
+    /** The feature level of release 0.7.0, and its version. Its records may have fields that release 0.6.0 would refuse. */
+    public static final int LINEAGE_LEVEL = 4;
+
+    public static final int FIRST_WITH_LINEAGE = 7;
+
     /**
      * The newest that this release reads. The property makes a stand-in for a later release, and is only for testing upgrades, since
      * no real release may open what that writes. See journal/rolling-upgrades.md.
      */
-    public static final int CURRENT = FIRST_TAGGED + Integer.getInteger("sluice.test.extra.levels", 0);
+    public static final int CURRENT = FIRST_WITH_LINEAGE + Integer.getInteger("sluice.test.extra.levels", 0);
 
     /** It only rises, and a process belongs to one cluster. */
     private static final AtomicInteger WRITTEN = new AtomicInteger(OLDEST_WRITTEN);
