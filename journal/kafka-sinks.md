@@ -25,4 +25,20 @@ It also allows one bulk in flight. With more, a write could be retried after the
 `KafkaIT` runs a real broker and Connect worker with the recipe's settings, in about 70 s. The connector is not on Maven Central, so a sink with the same rule stands in.
 We built release 4.2.0 from its source, and ran the same test with `-Dkafka.plugins=FOLDER`. Its task failed with the old answer, and went on with the new. No listing differed afterwards.
 
-A bulk with both a saved item and a 503 still ends the task, which then needs a restart. No other sink was tried.
+No other sink was tried.
+
+## What is safe to repeat
+
+That first rule was both too wide and too narrow. It gave a 503 to conditional writes, whose unseen retry is [told of a conflict with itself](bugs/unseen-retry-doubles-a-write.md). And a bulk with both a saved item and a 503 still ended the task. One bulk in flight [did not protect deletes](bugs/kafka-recipe-loses-deletes.md) either.
+
+| Option for such a bulk | Verdict |
+|---|---|
+| A 429 for items that were certainly not saved | No. The batch that was on its way is in doubt, and that is the usual case |
+| A 503 for the whole if its writes are plain | No. Every feed would write its healthy shards' items again, over whatever came between |
+| **A 503 for the whole if all have external versions** | Built. The repeat applies nothing twice, and a 409 tells such a feed nothing false |
+
+We first judged each item alone. But a plain write that is followed by a versioned one of its id is harmful as a pair, since only the first is applied again. So a request in doubt must be all plain or all versioned.
+
+A single write has no 200 to keep. A 409 or 429 would say that it was not applied, and the official clients repeat 502, 503 and 504, so an unsafe one gets a 500. A broken connection is still repeated, which no status can prevent.
+
+The high-level Java client reads nothing but `error` and `status` in a failure's body, so it cannot show the reason of a bulk's 503. It gets the status right. We kept `items`, which the manual promises.

@@ -3,6 +3,7 @@ package io.sluice.error;
 /** An error that a client is told about, with OpenSearch's HTTP status and error type. It crosses nodes intact. */
 public class SluiceException extends RuntimeException {
     public static final String AFTER_SAVING = "saved_write_exception";
+    public static final String UNREPEATABLE = "unrepeatable_write_exception";
     public static final String INDEX_NOT_FOUND = "index_not_found_exception";
 
     private final int status;
@@ -42,6 +43,11 @@ public class SluiceException extends RuntimeException {
     /** For a failure that follows a saved write. It is no 503, which clients send again by themselves, so that a script would run twice. */
     public static SluiceException afterSaving(String reason) {
         return new SluiceException(500, AFTER_SAVING, reason);
+    }
+
+    /** In place of the 503 of a write that could be doubled, or undo another, if it were sent again unseen. */
+    public static SluiceException unrepeatable(String reason) {
+        return new SluiceException(500, UNREPEATABLE, reason);
     }
 
     public static SluiceException indexNotFound(String index) {

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 final class KafkaIT {
     private static final Duration OUTAGE = Duration.ofSeconds(40);
     private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private static final Pattern RECIPES_INDEX = Pattern.compile("--json '(.*?)'", Pattern.DOTALL);
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster("--nodes=1");
@@ -56,13 +59,38 @@ final class KafkaIT {
         }
     }
 
+    /** A task that Connect has replaced sends its bulks until it has used up three flushes: one to commit, and two as it stops. */
+    @Test
+    void theRecipesIndexRemembersADeleteForLongerThanATaskCanLinger() throws IOException {
+        cluster.createIndex(
+                "recipe",
+                RECIPES_INDEX
+                        .matcher(recipe())
+                        .results()
+                        .findFirst()
+                        .orElseThrow()
+                        .group(1));
+        String kept = cluster.get("/recipe/_settings")
+                .ok()
+                .at("/recipe/settings/index/gc_deletes")
+                .asText();
+        assertThat(kept).endsWith("d");
+        assertThat(Duration.parse("P" + kept))
+                .isGreaterThan(Duration.ofMillis(
+                        3 * settingsOfTheRecipe().path("flush.timeout.ms").asLong()));
+    }
+
     private static void assertRunning(JsonNode task) {
         assertThat(task.path("state").asText()).as(task::toString).isEqualTo("RUNNING");
     }
 
     private static ObjectNode settingsOfTheRecipe() throws IOException {
-        String block = Files.readString(Path.of("docs/recipes/kafka.md")).split("```(json)?", 3)[1];
+        String block = recipe().split("```json", 2)[1].split("```", 2)[0];
         return (ObjectNode) Json.parse(block.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static String recipe() throws IOException {
+        return Files.readString(Path.of("docs/recipes/kafka.md"));
     }
 
     private void produce(BufferedWriter topic, int count) throws IOException {

@@ -86,6 +86,8 @@ record Tries(Connection connection, Duration patience) implements BulkSender.Clu
     }
 
     private static boolean wasNotSaved(JsonNode failure) {
-        return failure.at("/error/reason").asText().contains("was not saved");
+        String reason = failure.at("/error/reason").asText();
+        // One that is in doubt goes on to quote its last attempt's problem.
+        return reason.contains("was not saved") && !reason.contains("may have been saved");
     }
 }

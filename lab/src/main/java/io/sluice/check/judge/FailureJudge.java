@@ -43,10 +43,13 @@ record FailureJudge(Verdict verdict) {
 
     /** A write is held through the loss of a node, and then told what became of it. */
     void judgeWrite(Call call) {
-        boolean tellsItsFate = call.error().startsWith(UNAVAILABLE_SHARDS)
+        boolean tellsItsFate = (call.error().startsWith(UNAVAILABLE_SHARDS) || isUnrepeatable(call))
                 ? FATES_OF_A_WRITE.stream().anyMatch(call.error()::contains)
                 : !call.error().startsWith(NODE_NOT_CONNECTED);
-        verdict.check(Rule.DOCUMENTED_STATUS, failedAfterSaving(call) || (isDocumented(call) && tellsItsFate), call);
+        verdict.check(
+                Rule.DOCUMENTED_STATUS,
+                failedAfterSaving(call) || ((isDocumented(call) || isUnrepeatable(call)) && tellsItsFate),
+                call);
     }
 
     /** A pause may refuse a deletion by query or an admin's change, and no get, search or write of a document. */
@@ -56,8 +59,8 @@ record FailureJudge(Verdict verdict) {
         boolean givenUp = call.status() == 503
                 && call.error().startsWith(GIVEN_UP)
                 && MAKES_A_TARGET.matcher(error.request()).matches();
-        boolean saved =
-                failedAfterSaving(call) && WRITE.matcher(error.request()).matches();
+        boolean saved = (failedAfterSaving(call) || isUnrepeatable(call))
+                && WRITE.matcher(error.request()).matches();
         boolean leftOpen = call.status() == 500
                 && call.error().startsWith(NODE_CLOSED)
                 && STARTS_A_JOB.matcher(error.request()).matches();
@@ -66,6 +69,10 @@ record FailureJudge(Verdict verdict) {
 
     private static boolean failedAfterSaving(Call call) {
         return call.status() == 500 && call.error().startsWith(SluiceException.AFTER_SAVING);
+    }
+
+    private static boolean isUnrepeatable(Call call) {
+        return call.status() == 500 && call.error().startsWith(SluiceException.UNREPEATABLE);
     }
 
     private static boolean isDocumented(Call call) {

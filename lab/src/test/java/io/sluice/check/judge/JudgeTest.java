@@ -452,6 +452,21 @@ final class JudgeTest {
     }
 
     @Test
+    void aWriteThatMustNotBeRepeatedTellsItsFateToo() {
+        String type = "unrepeatable_write_exception: ";
+        assertThat(new Story()
+                        .fail(5, SECOND, 500, type + "it may have been saved")
+                        .broken())
+                .isEmpty();
+        assertThat(new Story().fail(5, SECOND, 500, type + "no answer").broken())
+                .containsExactly(Rule.DOCUMENTED_STATUS);
+        assertThat(new Story()
+                        .add(new Event.ServerError(call(5, 500, type), "POST /a/_search"))
+                        .broken())
+                .containsExactly(Rule.DOCUMENTED_STATUS);
+    }
+
+    @Test
     void onlyAWriteMayFailAfterSaving() {
         String saved = "saved_write_exception: the write was saved";
         Function<String, Set<Rule>> failing = request -> new Story()

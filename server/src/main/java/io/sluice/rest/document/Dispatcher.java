@@ -56,7 +56,9 @@ final class Dispatcher {
         this.schemas = schemas;
     }
 
-    CompletableFuture<Token> write(List<WriteRequest> writes, Refresh refresh, HoldLimit hold, MemoryClaim memory) {
+    /** @param beforeSending runs before any write can be saved */
+    CompletableFuture<Token> write(
+            List<WriteRequest> writes, Refresh refresh, HoldLimit hold, MemoryClaim memory, Runnable beforeSending) {
         Map<String, List<WriteRequest>> byIndex = new LinkedHashMap<>();
         for (WriteRequest write : writes) {
             if (write.outcome == null)
@@ -72,8 +74,11 @@ final class Dispatcher {
             firsts.add(first);
             return first.create(creator, resolver.cached(), hold.deadline(), memory);
         })));
-        return send(writes, targets, items -> router.execute(items, refresh, hold, memory), MAX_REDIRECTS)
-                .whenComplete((_, _) -> firsts.forEach(FirstWrites::amend));
+        Function<List<Item>, CompletableFuture<WriteRouter.Results>> sender = items -> {
+            beforeSending.run();
+            return router.execute(items, refresh, hold, memory);
+        };
+        return send(writes, targets, sender, MAX_REDIRECTS).whenComplete((_, _) -> firsts.forEach(FirstWrites::amend));
     }
 
     private CompletableFuture<Token> send(
@@ -217,14 +222,21 @@ final class Dispatcher {
             Function<List<Item>, CompletableFuture<WriteRouter.Results>> send) {
         List<DocumentRequest> sent = new ArrayList<>(requests.size());
         List<Item> items = new ArrayList<>(requests.size());
+        UnsentWrites unsent = null;
         for (DocumentRequest request : requests) {
             if (request.outcome != null) continue;
+            CompletableFuture<IndexTarget> target = Objects.requireNonNull(targets.get(request.index));
             try {
-                items.add(request.resolve(
-                        Objects.requireNonNull(targets.get(request.index)).join(), schemas, resolver.cached()));
+                if (unsent != null) unsent.requireNoneBefore(request, target.join());
+                items.add(request.resolve(target.join(), schemas, resolver.cached()));
                 sent.add(request);
             } catch (SluiceException | CompletionException e) {
-                request.fail(Errors.explain(e));
+                SluiceException failure = Errors.explain(e);
+                request.fail(failure);
+                if (request instanceof WriteRequest write && UnsentWrites.isPassing(failure)) {
+                    if (unsent == null) unsent = new UnsentWrites();
+                    unsent.add(write, target, failure);
+                }
             }
         }
         return send.apply(items)

@@ -95,10 +95,10 @@ final class WriteEndpoints {
         write.detectNoop = request.flag("detect_noop", true);
         write.finish(RawJson.of(verb == Verb.INDEX || verb == Verb.CREATE ? request.requiredBody() : request.body()));
         boolean forced = refresh(request) == Refresh.NOW;
-        return send(
-                List.of(write),
-                request,
-                token -> DocumentAnswers.single(request.memory(), write, token, out -> write.writeFields(out, forced)));
+        return send(List.of(write), request, token -> {
+            Repeats.guardAlone(write);
+            return DocumentAnswers.single(request.memory(), write, token, out -> write.writeFields(out, forced));
+        });
     }
 
     private CompletableFuture<RestResponse> bulk(RestRequest request) {
@@ -111,7 +111,10 @@ final class WriteEndpoints {
         });
         noteManyDeletions(writes, request);
         boolean forced = refresh(request) == Refresh.NOW;
-        return send(writes, request, token -> bulkAnswer(writes, forced, startNanos, token, request.memory()));
+        return send(writes, request, token -> {
+            BulkOrder.guardOvertaken(writes);
+            return bulkAnswer(writes, forced, startNanos, token, request.memory());
+        });
     }
 
     private static void noteManyDeletions(List<WriteRequest> writes, RestRequest request) {
@@ -147,7 +150,7 @@ final class WriteEndpoints {
             @Nullable Token token,
             MemoryClaim memory) {
         long tookMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-        SluiceException ofWhole = failureOfWhole(writes);
+        SluiceException ofWhole = Repeats.failureOfWhole(writes);
         DocumentAnswers.Fields fields = out -> {
             if (ofWhole != null) {
                 out.writePOJOField("error", Errors.body(ofWhole).get("error"));
@@ -167,25 +170,6 @@ final class WriteEndpoints {
                 .map(WriteRequest::error)
                 .mapToInt(error -> error == null ? 200 : error.status())
                 .toArray());
-    }
-
-    /**
-     * Sinks and clients send a bulk again if it gets a 503, but many give up for good if one of its items does. So a bulk that has
-     * achieved nothing fails as a whole, unless sending it twice could do harm.
-     */
-    static @Nullable SluiceException failureOfWhole(List<WriteRequest> writes) {
-        boolean unavailable = false;
-        for (WriteRequest write : writes) {
-            SluiceException error = write.error();
-            if (error == null || write.wasSaved() || !write.isRepeatable()) return null;
-            unavailable |= error.status() == 503;
-        }
-        return unavailable
-                ? new SluiceException(
-                        503,
-                        "unavailable_shards_exception",
-                        "no write of this bulk was acknowledged, and some may have been saved. Send it again")
-                : null;
     }
 
     private static void writeItem(JsonGenerator out, WriteRequest write, boolean forcedRefresh) throws IOException {
@@ -214,31 +198,19 @@ final class WriteEndpoints {
                 request.duration("timeout", WriteRouter.MAX_WAIT),
                 request.arrival().deadline(),
                 request.arrival().lastCall());
+        Runnable guard = Repeats.areHarmless(writes) ? () -> {} : request.arrival()::forbidRepeating;
         // It may be saved long before it is answered.
-        if (refresh(request) != Refresh.NO && !writes.stream().allMatch(WriteRequest::isRepeatable))
-            request.arrival().forbidRepeating();
+        if (refresh(request) != Refresh.NO) guard.run();
         return dispatcher
-                .write(writes, refresh(request), hold, request.memory())
+                .write(writes, refresh(request), hold, request.memory(), guard)
                 .thenApply(token -> {
                     request.memory().spare(BulkClaim.answerBytes(writes.size()));
                     try {
                         return answer.apply(presented == null ? null : presented.merge(token));
                     } catch (SluiceException e) {
-                        throw unanswered(writes, e);
+                        throw Repeats.unanswered(writes, e);
                     }
                 });
-    }
-
-    /** What to say in place of an answer that could not be made. A 4xx would say that nothing was applied. */
-    static SluiceException unanswered(List<WriteRequest> writes, SluiceException cause) {
-        String problem = ", but the answer could not be made: " + cause.reason();
-        long saved = writes.stream().filter(WriteRequest::wasSaved).count();
-        if (saved == 0)
-            return new SluiceException(503, "unavailable_shards_exception", "the writes may have been saved" + problem);
-        return SluiceException.afterSaving((saved == writes.size()
-                        ? "every write was saved"
-                        : "at least " + saved + " of " + writes.size() + " writes were saved")
-                + problem);
     }
 
     private static WriteRequest fromUrl(Verb verb, RestRequest request, @Nullable SourceFilter filter) {

@@ -18,6 +18,7 @@ import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
 import io.sluice.write.WriteCondition;
+import io.sluice.write.route.WriteRouter;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.Objects;
@@ -125,7 +126,7 @@ final class WriteRequest extends DocumentRequest {
         }
     }
 
-    /** Takes the body, after every option, and checks the whole. A delete's body is empty. */
+    /** Takes the body, after every option, and checks the whole. A delete's body is empty. Throws a 429, which is the request's. */
     void finish(RawJson body) {
         if (outcome != null) return;
         try {
@@ -141,6 +142,8 @@ final class WriteRequest extends DocumentRequest {
             condition = condition();
             if (id == null) id = generateId();
         } catch (SluiceException e) {
+            // If it failed alone, later items would overtake the client's retry of it.
+            if (UnsentWrites.isPassing(e)) throw e;
             fail(e);
         }
     }
@@ -148,7 +151,7 @@ final class WriteRequest extends DocumentRequest {
     /** Parses a part of its body, if there is room. The next item may use that room again. */
     JsonNode tree(RawJson part) {
         long bytes = JsonSize.of(part.toBytes()).treeBytes();
-        if (!memory.tryAdd(bytes)) throw memory.refusalOf(bytes);
+        memory.add(bytes);
         memory.spare(bytes);
         return part.tree();
     }
@@ -233,9 +236,34 @@ final class WriteRequest extends DocumentRequest {
                         && failed.cause().type().equals(SluiceException.AFTER_SAVING));
     }
 
-    /** Whether sending it a second time leaves the same documents. */
-    boolean isRepeatable() {
-        return !hasGeneratedId && !(action instanceof Operation.Scripted);
+    boolean mayHaveBeenSaved() {
+        return outcome instanceof Outcome.Failed(SluiceException cause) && WriteRouter.mayHaveBeenSaved(cause);
+    }
+
+    boolean isUnavailable() {
+        return outcome instanceof Outcome.Failed(SluiceException cause) && cause.status() == 503;
+    }
+
+    /** Whether it was refused for good before it reached any document. */
+    boolean wasTurnedAway() {
+        return item == null
+                && outcome instanceof Outcome.Failed(SluiceException cause)
+                && !UnsentWrites.isPassing(cause);
+    }
+
+    boolean addsEachTime() {
+        return hasGeneratedId || action instanceof Operation.Scripted;
+    }
+
+    /** Whether a second try does the same as the first. One with a condition would be told of a conflict with itself. */
+    boolean isPlain() {
+        return !addsEachTime()
+                && (condition.kind() == WriteCondition.Kind.NONE || condition.kind() == WriteCondition.Kind.OWN_SHARD);
+    }
+
+    /** Whether a conflict tells its client only that the index has this version or a later one. */
+    boolean isVersioned() {
+        return condition.kind() == WriteCondition.Kind.EXTERNAL || condition.kind() == WriteCondition.Kind.EXTERNAL_GTE;
     }
 
     /** A delete does so only to leave the marker of an external version. */
@@ -272,9 +300,6 @@ final class WriteRequest extends DocumentRequest {
             if (source == null)
                 throw SluiceException.illegalArgument("failed to execute script: "
                         + StoredScripts.missing(storedScript).reason());
-            // Each item carries its own copy to its shard.
-            long bytes = 2L * source.length();
-            if (!memory.tryAdd(bytes)) throw memory.refusalOf(bytes);
             script = new Script(source, script.params());
         }
         return new Operation.Scripted(

@@ -40,6 +40,8 @@ final class Delivery {
     static final String OUT_OF_TIME = "the request's " + WriteRouter.MAX_WAIT.toSeconds()
             + " s were over before this part of it could begin. Its earlier steps took that long, or this node has stood still";
 
+    static final String IN_DOUBT = "may have been saved";
+
     static final String ENDED_NODES = " each went away while they had it, so it is sent to no other";
 
     private final String index;
@@ -253,7 +255,7 @@ final class Delivery {
             if (finished) return;
             finished = true;
             failure = request instanceof ShardRequest.Writes && (inDoubt || awaitingReply)
-                    ? unavailable("[" + index + "] was deleted, and the write may have been saved before that")
+                    ? unavailable("[" + index + "] was deleted, and the write " + IN_DOUBT + " before that")
                     : SluiceException.indexNotFound(index);
         }
         reply.completeExceptionally(failure);
@@ -281,8 +283,7 @@ final class Delivery {
         String reason = "[" + index + "][" + shard.number() + "] gave no answer in "
                 + -patience.remainingMillis(Duration.ZERO) + " ms";
         if (request instanceof ShardRequest.Writes) {
-            reason +=
-                    inDoubt || awaitingReply ? ", and the write may have been saved" : ", and the write was not saved";
+            reason += inDoubt || awaitingReply ? ", and the write " + IN_DOUBT : ", and the write was not saved";
         }
         return unavailable(reason + ". The last problem: " + lastProblem);
     }

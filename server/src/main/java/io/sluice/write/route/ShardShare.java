@@ -49,6 +49,7 @@ final class ShardShare {
     private final List<Integer> positions = new ArrayList<>();
     private int answered;
     private long outcomeBytes;
+    private long scriptBytes;
     private long maxSeqNo = -1;
 
     ShardShare(
@@ -81,7 +82,11 @@ final class ShardShare {
 
     CompletableFuture<Void> send(Consumer<Delivery> sender) {
         Item first = items.get(positions.get(answered));
-        List<Operation> batch = nextBatch();
+        List<Operation> batch = withRoomForScripts(nextBatch());
+        if (batch.isEmpty()) {
+            failRest(0, memory.refusal());
+            return CompletableFuture.completedFuture(null);
+        }
         BatchStamp stamp = first.operation().writes() ? router.stamps().open(first.shard()) : null;
         ShardRequest request = stamp == null
                 ? new ShardRequest.Reads(addressing(batch.size()), batch)
@@ -90,6 +95,7 @@ final class ShardShare {
                 new Delivery(first.index().name(), first.shard(), request, Delivery.Patience.of(router.clock(), hold));
         CompletableFuture<Void> settled = delivery.reply().<Void>handle((reply, failure) -> {
             if (stamp != null) router.stamps().finish(first.shard(), stamp);
+            if (scriptBytes > 0) memory.release(scriptBytes);
             if (reply instanceof ShardReply.Done done) {
                 take(done, stamp != null, delivery::mayHaveLeftFields);
             } else {
@@ -153,6 +159,21 @@ final class ShardShare {
             batch.add(next);
         }
         return batch;
+    }
+
+    /**
+     * Updates share a stored script here, but each carries a copy to its shard. So those are counted only while their batch is on its
+     * way, and it is cut to what there is room for. That may be nothing.
+     */
+    private List<Operation> withRoomForScripts(List<Operation> whole) {
+        for (List<Operation> batch = whole; ; batch = batch.subList(0, batch.size() / 2)) {
+            scriptBytes = 0;
+            for (Operation operation : batch) {
+                if (operation.action() instanceof Operation.Scripted update && !update.byQuery())
+                    scriptBytes += 2L * update.script().source().length();
+            }
+            if (scriptBytes == 0 || memory.tryAdd(scriptBytes)) return batch;
+        }
     }
 
     /** Later batches are not sent, or they would overtake the client's retry of this one. */

@@ -296,6 +296,11 @@ public final class WriteRouter implements AutoCloseable {
         return failure.reason().endsWith(Delivery.ENDED_NODES);
     }
 
+    /** Whether a failed write may have been applied, or may yet be. */
+    public static boolean mayHaveBeenSaved(SluiceException failure) {
+        return failure.status() >= 500 && failure.reason().contains(Delivery.IN_DOUBT);
+    }
+
     /** The primaries' figures. A shard whose primary does not answer at once is left out. */
     public CompletableFuture<Map<ShardId, ShardStats>> stats(List<IndexMetadata> indices) {
         Delivery.Patience patience = Delivery.Patience.from(clock, Duration.ZERO, MAX_STATS_WAIT);

@@ -59,6 +59,13 @@ final class BulkOrderTest {
     }
 
     @Test
+    void anItemThatCouldUndoALaterOneGetsNoStatusThatClientsRetry() {
+        List<WriteRequest> writes = List.of(item("shop"), item("green"));
+        resent(writes);
+        assertThat(writes.getFirst().error()).extracting("status").isEqualTo(409);
+    }
+
+    @Test
     void aLaterItemThatSawTheDocumentOrMayHaveChangedItStopsOne() {
         for (Outcome later : List.of(new Outcome.Missing(), new Outcome.Conflict(null), failed(503)))
             assertThat(resent(List.of(item("shop"), answeredByGreen(later)))).containsExactly(false);

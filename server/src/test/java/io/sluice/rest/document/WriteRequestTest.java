@@ -45,7 +45,7 @@ class WriteRequestTest {
     void aSavedWriteWithNoRoomForItsAnswerGetsNoStatusThatClientsRetry() {
         WriteRequest write = new WriteRequest(WriteRequest.Verb.UPDATE, MemoryClaim.uncounted());
         write.outcome = new Outcome.Written(Outcome.Result.UPDATED, new Revision(2, 1, 1), null);
-        assertThat(WriteEndpoints.unanswered(List.of(write), SluiceException.rejected("no room")))
+        assertThat(Repeats.unanswered(List.of(write), SluiceException.rejected("no room")))
                 .hasMessageContaining("was saved")
                 .extracting("status")
                 .isEqualTo(500);
@@ -56,13 +56,13 @@ class WriteRequestTest {
         Outcome inDoubt = new Outcome.Failed(new SluiceException(503, "unavailable_shards_exception", "no answer"));
         Outcome refused = new Outcome.Failed(SluiceException.rejected("full"));
         Outcome saved = new Outcome.Written(Outcome.Result.CREATED, new Revision(1, 1, 1), null);
-        assertThat(WriteEndpoints.failureOfWhole(List.of(item("a", refused), item("b", inDoubt))))
+        assertThat(Repeats.failureOfWhole(List.of(item("a", refused), item("b", inDoubt))))
                 .extracting("status")
                 .isEqualTo(503);
         for (WriteRequest other : List.of(item("a", saved), item(null, inDoubt)))
-            assertThat(WriteEndpoints.failureOfWhole(List.of(item("b", inDoubt), other)))
+            assertThat(Repeats.failureOfWhole(List.of(item("b", inDoubt), other)))
                     .isNull();
-        assertThat(WriteEndpoints.failureOfWhole(List.of(item("a", refused)))).isNull();
+        assertThat(Repeats.failureOfWhole(List.of(item("a", refused)))).isNull();
     }
 
     private static WriteRequest item(@Nullable String id, Outcome outcome) {

@@ -214,6 +214,23 @@ class WriteRouterTest {
     }
 
     @Test
+    void theCopiesOfASharedScriptCountOnlyWhileTheirBatchIsOnItsWay() {
+        String source = "ctx._source.n = 1; /*" + " ".repeat(20_000) + "*/";
+        List<WriteRouter.Item> items = IntStream.range(0, 200)
+                .mapToObj(i -> WriteRouter.Item.of(catalog.index(), Operations.script("x" + i, source, "{}")))
+                .toList();
+        HoldLimit hold = new HoldLimit(WriteRouter.MAX_WAIT, Deadline.NONE);
+        try (MemoryClaim some = new MemoryBudget(1 << 20).open();
+                MemoryClaim none = new MemoryBudget(1 << 10).open()) {
+            assertThat(router.execute(items, Refresh.NO, hold, some).join().outcomes())
+                    .allMatch(Outcome.Written.class::isInstance);
+            assertThat(some.bytes()).isZero();
+            assertThat(router.execute(items, Refresh.NO, hold, none).join().outcomes())
+                    .allMatch(Outcome::isRefusal);
+        }
+    }
+
+    @Test
     void aWriteLeavesASilentPrimaryAndWaitsForTheNext() throws Exception {
         link.hold();
         CompletableFuture<List<String>> write = send(index("x", "{}", WriteCondition.ABSENT));
