@@ -54,11 +54,14 @@ public record Attachment(
         return new Attachment(kind, name, newTag, bytes, null);
     }
 
+    CorruptDataException missing() {
+        return new CorruptDataException(key() + ", which holds [" + name + "], is missing from the bucket");
+    }
+
     /** With its object. For fibers only. */
     public Attachment readWhole(Requests requests) {
         BlobStore.Blob blob = requests.get(key());
-        if (blob == null)
-            throw new CorruptDataException(key() + ", which holds [" + name + "], is missing from the bucket");
+        if (blob == null) throw missing();
         var _ = Envelope.ATTACHMENT.unwrap(blob.bytes());
         return new Attachment(kind, name, tag, bytes, blob.bytes());
     }

@@ -6,7 +6,9 @@ import io.sluice.format.Pin;
 import io.sluice.schema.Tag;
 import io.sluice.schema.UnknownFields;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,7 @@ public record CatalogExtensions(
 
     private static final int MAX_ATTACHMENTS = 1_000;
 
-    /** A snapshot holds them all, in one object. */
+    /** A follower may have to hold them all at once. */
     private static final long MAX_ATTACHED_BYTES = 64 << 20;
 
     public CatalogExtensions {
@@ -77,6 +79,13 @@ public record CatalogExtensions(
         return null;
     }
 
+    public @Nullable Attachment attachment(long tag) {
+        for (Attachment each : attachments) {
+            if (each.tag() == tag) return each;
+        }
+        return null;
+    }
+
     /** Each takes the place of any of its kind and name. It throws a 400 if they are too many together. */
     public CatalogExtensions attaching(List<Attachment> added) {
         List<Attachment> all = new ArrayList<>(attachments);
@@ -84,8 +93,11 @@ public record CatalogExtensions(
             all.removeIf(other -> other.is(one.kind(), one.name()));
             all.add(one);
         }
-        if (all.size() > MAX_ATTACHMENTS
-                || all.stream().mapToLong(Attachment::bytes).sum() > MAX_ATTACHED_BYTES)
+        // A set's next version will take its place, so only the larger of the two counts.
+        Map<List<String>, Long> sizes = new HashMap<>();
+        for (Attachment each : all) sizes.merge(SynonymSets.placeOf(each), each.bytes(), Math::max);
+        if (sizes.size() > MAX_ATTACHMENTS
+                || sizes.values().stream().mapToLong(Long::longValue).sum() > MAX_ATTACHED_BYTES)
             throw SluiceException.illegalArgument("a cluster may store " + MAX_ATTACHMENTS
                     + " objects such as ranking models, synonyms sets and search templates, with "
                     + (MAX_ATTACHED_BYTES >> 20) + " MB in all once compressed. Delete some");

@@ -1,7 +1,9 @@
 package io.sluice.catalog;
 
-import io.sluice.binary.CorruptDataException;
+import io.sluice.error.SluiceException;
+import io.sluice.format.Envelope;
 import io.sluice.id.ShardId;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.SafetyTimes;
 import io.sluice.shard.Freshness;
 import java.util.List;
@@ -53,17 +55,38 @@ public interface CatalogService {
      * catalog in memory, which uploads nothing.
      */
     default CompletableFuture<Optional<byte[]>> attachment(long tag) {
-        return CompletableFuture.completedFuture(current().extensions().attachments().stream()
-                .filter(each -> each.tag() == tag)
-                .findAny()
-                .map(Attachment::object));
+        return CompletableFuture.completedFuture(
+                Optional.ofNullable(current().extensions().attachment(tag)).map(Attachment::object));
     }
 
-    /** The content of one that the catalog names. It is unpacked on a thread that may take a while. */
-    default CompletableFuture<byte[]> contentOf(Attachment attachment) {
-        return attachment(attachment.tag())
-                .thenApplyAsync(object -> Attachment.contentOf(object.orElseThrow(
-                        () -> new CorruptDataException(attachment.key() + " is missing from the bucket"))));
+    /**
+     * The content of an attachment, which the claim pays for before it is read. It is unpacked on a thread that may take a while. It
+     * fails with a 404 if it is gone, and the catalog no longer names it. Requests share contents through {@link AttachmentLeases}.
+     */
+    default CompletableFuture<byte[]> contentOf(long tag, MemoryClaim claim) {
+        Attachment named = current().extensions().attachment(tag);
+        // The object is copied as it arrives, and again as it is unpacked.
+        long packedBytes = named == null ? 0 : 2 * named.bytes();
+        return CompletableFuture.completedFuture(packedBytes)
+                .thenAccept(claim::add)
+                .thenCompose(_ -> attachment(tag))
+                .thenApplyAsync(found -> {
+                    byte[] object = found.orElseThrow(() -> whyMissing(tag));
+                    claim.add(2L * object.length - packedBytes + Envelope.ATTACHMENT.unpackedLength(object));
+                    byte[] content = Attachment.contentOf(object);
+                    claim.release(2L * object.length);
+                    return content;
+                });
+    }
+
+    private RuntimeException whyMissing(long tag) {
+        Attachment named = current().extensions().attachment(tag);
+        return named != null
+                ? named.missing()
+                : new SluiceException(
+                        404,
+                        "resource_not_found_exception",
+                        "a model, set or search template that this request names has been deleted or replaced");
     }
 
     /**

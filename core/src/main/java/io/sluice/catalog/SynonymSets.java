@@ -24,6 +24,14 @@ public final class SynonymSets {
 
     private SynonymSets() {}
 
+    /** The kind and name that an attachment has, or will have once it is no longer staged. */
+    static List<String> placeOf(Attachment attachment) {
+        String name = attachment.name();
+        return attachment.kind().equals(STAGED)
+                ? List.of(KIND, name.substring(0, name.lastIndexOf('/')))
+                : List.of(attachment.kind(), name);
+    }
+
     /** Given the {@code analysis} of an index's settings. */
     public static SortedSet<String> namedIn(JsonNode analysis) {
         SortedSet<String> names = new TreeSet<>();

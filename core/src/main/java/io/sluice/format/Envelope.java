@@ -51,7 +51,7 @@ public enum Envelope {
         return wrap(Formats.written(), body);
     }
 
-    byte[] wrap(int format, Consumer<Encoder> body) {
+    public byte[] wrap(int format, Consumer<Encoder> body) {
         Encoder out = new Encoder(format).fixedInt(magic() << 8 | format);
         body.accept(out);
         byte[] bytes = out.fixedInt(0).toBytes();
@@ -77,6 +77,11 @@ public enum Envelope {
     public byte[] unwrapPacked(byte[] bytes) {
         Decoder in = unwrap(bytes);
         return Frames.unpack(in.count(), in.bytes(), "the contents of a " + kind());
+    }
+
+    /** What {@link #unwrapPacked} will make of it. */
+    public int unpackedLength(byte[] bytes) {
+        return unwrap(bytes).count();
     }
 
     /** Reads the start of an object, which cannot be checked. */

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,15 @@ public final class MemoryClaim implements AutoCloseable {
     private boolean closed;
     private boolean givesWay;
     private @Nullable Set<Object> counted;
+    private @Nullable Set<Lease> leases;
+
+    /** Something that several pieces of work share, and that has a claim of its own. */
+    public interface Lease {
+        long bytes();
+
+        /** One of them has let go. */
+        void end();
+    }
 
     MemoryClaim(MemoryBudget budget, boolean arriving) {
         this.budget = budget;
@@ -30,6 +40,17 @@ public final class MemoryClaim implements AutoCloseable {
     /** One that always has room, and need not be closed. */
     public static MemoryClaim uncounted() {
         return MemoryBudget.UNLIMITED.open();
+    }
+
+    /** Gives a step that keeps nothing a claim of its own, on the same budget, until it has ended. */
+    public <T> CompletableFuture<T> during(Function<MemoryClaim, CompletableFuture<T>> step) {
+        MemoryClaim own = budget.open();
+        try {
+            return own.closeAfter(step.apply(own));
+        } catch (RuntimeException e) {
+            own.close();
+            throw e;
+        }
     }
 
     /**
@@ -51,13 +72,22 @@ public final class MemoryClaim implements AutoCloseable {
         counted.add(shared);
     }
 
+    /** Ends the lease when this claim is closed. It is false, and does nothing, if the claim has that lease already or is closed. */
+    public synchronized boolean keep(Lease lease) {
+        if (holders == 0) return false;
+        if (leases == null) leases = new HashSet<>();
+        return leases.add(lease);
+    }
+
     /**
      * The failure of work that this claim's request has started on this node. If that work found no room under a claim of its own, the
      * two are judged as one, so its 429 may become a 413.
      */
     public synchronized Throwable asOwn(Throwable failure) {
         if (!(failure instanceof NoRoom part)) return failure;
-        SluiceException together = refusalOf(part.neededBytes + bytes, part.heldBytes + bytes, part.usedBytes);
+        long own = bytes
+                + (leases == null ? 0 : leases.stream().mapToLong(Lease::bytes).sum());
+        SluiceException together = refusalOf(part.neededBytes + own, part.heldBytes + own, part.usedBytes);
         return together instanceof NoRoom ? failure : together;
     }
 
@@ -101,6 +131,11 @@ public final class MemoryClaim implements AutoCloseable {
                 "content_too_long_exception",
                 "this request needs more than the " + (ceiling >> 20)
                         + " MB of memory that a node with this heap gives to one. Split it, or ask for less.");
+    }
+
+    /** Throws a 413 if no request on this node could ever hold so much. */
+    public void requireRoomAlone(long needed) {
+        if (needed > budget.ceiling(needed, false)) throw refusalOf(needed);
     }
 
     public synchronized boolean tryAdd(long more) {
@@ -178,6 +213,8 @@ public final class MemoryClaim implements AutoCloseable {
         if (holders == 1) {
             release(bytes);
             counted = null;
+            if (leases != null) leases.forEach(Lease::end);
+            leases = null;
             endGivingWay();
         }
         holders--;

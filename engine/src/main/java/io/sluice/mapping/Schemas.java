@@ -9,6 +9,7 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.field.IndexRules;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.memory.MemoryLedger;
 import java.lang.ref.SoftReference;
 import java.util.AbstractList;
@@ -18,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
@@ -26,8 +26,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,17 +65,20 @@ public final class Schemas {
     }
 
     public Schemas(CatalogService catalog, MemoryLedger memory) {
-        this(catalog::current, catalog::attachment, memory);
+        this(catalog::current, catalog::contentOf, memory);
     }
 
     /** One that can read no set of synonyms. */
     public Schemas(Supplier<Catalog> catalog, MemoryLedger memory) {
-        this(catalog, _ -> CompletableFuture.completedFuture(Optional.empty()), memory);
+        this(
+                catalog,
+                (_, _) -> CompletableFuture.failedFuture(new IllegalStateException("no set can be read")),
+                memory);
     }
 
     private Schemas(
             Supplier<Catalog> catalog,
-            LongFunction<CompletableFuture<Optional<byte[]>>> attachments,
+            BiFunction<Long, MemoryClaim, CompletableFuture<byte[]>> attachments,
             MemoryLedger memory) {
         this.catalog = catalog;
         this.inUse = new FieldsInUse(memory);

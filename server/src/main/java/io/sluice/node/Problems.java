@@ -76,6 +76,7 @@ record Problems(
                         false,
                         false,
                         index.shardIds())));
+        schemas.synonyms().problems().forEach(cause -> problems.add(new Problem(cause, false, false)));
         problems.addAll(ofPrimaries);
         String hung = diskWatchdog.problem();
         if (hung != null) problems.add(Problem.hungDisk(hung));

@@ -5,7 +5,6 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
-import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.json.Json;
 import io.sluice.shard.Freshness;
@@ -100,7 +99,7 @@ public final class FakeCatalog implements CatalogService {
         keepDefinitions();
         try {
             current = change.apply(current);
-        } catch (SluiceException refusal) {
+        } catch (RuntimeException refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
         return CompletableFuture.completedFuture(telling.get());

@@ -1,10 +1,12 @@
 package io.sluice.mapping.analysis;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.catalog.SynonymSets;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -80,7 +82,7 @@ public final class Analyzers {
             JsonNode reference = Json.MAPPER.valueToTree(name);
             // This only looks for mistakes in such a filter, and the analyzers without the sets have done that.
             if (synonyms.equals(SynonymSource.NONE) || !TokenFilters.readsThroughChain(definition("filter", reference)))
-                filter(reference, Chain.WHITESPACE);
+                filter(reference, Chain.WHITESPACE, List.of());
         });
         define(sections, "analyzer", (name, options) -> analyzers.put(name, analyzer(name, options)));
         define(sections, "normalizer", (name, options) -> normalizers.put(name, normalizer(options)));
@@ -180,8 +182,12 @@ public final class Analyzers {
                 tokenizer == null ? KeywordTokenizer::new : tokenizer(tokenizer),
                 List.of(),
                 traits);
+        List<JsonNode> definitions = new ArrayList<>();
+        for (JsonNode reference : charFilters) definitions.addAll(described("char_filter", reference));
+        if (tokenizer != null) definitions.addAll(described("tokenizer", tokenizer));
         for (JsonNode reference : filters) {
-            Chain.Filter filter = filter(reference, chain);
+            definitions.addAll(described("filter", reference));
+            Chain.Filter filter = filter(reference, chain, List.copyOf(definitions));
             if (tokenizer == null && filter.kind() != Chain.Kind.NORMALIZING) {
                 throw options.error("has no tokenizer, so it may not use the filter " + reference);
             }
@@ -193,6 +199,11 @@ public final class Analyzers {
                 charFilters.stream().map(Analyzers::nameOf).toList(),
                 tokenizer == null ? "keyword" : nameOf(tokenizer),
                 filters.stream().map(Analyzers::nameOf).toList()));
+    }
+
+    /** All that decides what a step does, which its name does not. */
+    private List<JsonNode> described(String section, JsonNode reference) {
+        return List.of(TextNode.valueOf(section + " " + editionOf(reference)), definition(section, reference));
     }
 
     private static String nameOf(JsonNode step) {
@@ -238,7 +249,8 @@ public final class Analyzers {
                         : Tokenizers.create(options, maxNgramDiff));
     }
 
-    private Chain.Filter filter(JsonNode reference, Chain before) {
+    /** @param steps its own definition, after those of the steps before it */
+    private Chain.Filter filter(JsonNode reference, Chain before, List<JsonNode> steps) {
         if (reference.has(SynonymSets.OPTION))
             throw SluiceException.illegalArgument(
                     "only a named filter in an index's settings may have a [synonyms_set]");
@@ -251,7 +263,13 @@ public final class Analyzers {
                         dependent ? before.forSynonymRules(reading.includes(Edition.SINCE_0_3)) : null),
                 options -> isOneOf(DictionarySteps.FILTERS, options, reference)
                         ? DictionarySteps.filter(options)
-                        : TokenFilters.create(options, before, maxNgramDiff, maxShingleDiff, reading, synonyms));
+                        : TokenFilters.create(
+                                options,
+                                before,
+                                maxNgramDiff,
+                                maxShingleDiff,
+                                reading,
+                                (name, compiler) -> synonyms.compiled(name, steps, compiler)));
     }
 
     /** Throws if it is, and this index may not name such a step. */

@@ -3,6 +3,7 @@ package io.sluice.mapping.analysis;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.LongConsumer;
 import org.apache.lucene.analysis.synonym.SynonymMap;
 import org.apache.lucene.store.ByteArrayDataOutput;
 import org.apache.lucene.util.ArrayUtil;
@@ -22,6 +23,15 @@ import org.apache.lucene.util.fst.Util;
  * own builder keeps objects for each entry, sorts those, and shares the FST's suffixes, which takes twice as long.
  */
 final class SynonymPairs {
+    private static final int STEPS_BETWEEN_CLAIMS = 256;
+
+    /** Beside its text: its slots in a table that is doubling, and its places in the arrays by which it is sorted. */
+    private static final int BYTES_FOR_AN_ENTRY = 40;
+
+    /** In an array that is being copied to a longer one. */
+    private static final int BYTES_FOR_A_PAIR = 18;
+
+    private final LongConsumer claim;
     private final BytesRefHash entries = new BytesRefHash();
     private final BytesRefBuilder utf8 = new BytesRefBuilder();
     private final BitSet keepsItself = new BitSet();
@@ -31,8 +41,24 @@ final class SynonymPairs {
 
     private int length;
     private int mostWords;
+    private long textBytes;
+    private long claimedBytes;
+
+    /** @param claim is told of each further amount of memory before it is taken, and may throw */
+    SynonymPairs(LongConsumer claim) {
+        this.claim = claim;
+    }
+
+    private void claimBeside(long fstBytes) {
+        long bytes =
+                textBytes + (long) BYTES_FOR_AN_ENTRY * entries.size() + BYTES_FOR_A_PAIR * (length / 2L) + fstBytes;
+        if (bytes <= claimedBytes) return;
+        claim.accept(bytes - claimedBytes);
+        claimedBytes = bytes;
+    }
 
     void add(CharsRef input, CharsRef output, boolean keepInput) {
+        if (length / 2 % STEPS_BETWEEN_CLAIMS == 0) claimBeside(0);
         pairs = ArrayUtil.grow(pairs, length + 2);
         int entry = numberOf(input);
         pairs[length++] = entry;
@@ -44,6 +70,7 @@ final class SynonymPairs {
         utf8.copyChars(entry.chars, entry.offset, entry.length);
         int number = entries.add(utf8.get());
         if (number < 0) return -number - 1;
+        textBytes += utf8.length();
         int words = 1;
         for (int i = 0; i < entry.length; i++)
             words += entry.chars[entry.offset + i] == SynonymMap.WORD_SEPARATOR ? 1 : 0;
@@ -73,6 +100,7 @@ final class SynonymPairs {
         // The order of UTF-8 is that of code points.
         int[] inOrder = entries.sort();
         for (int i = 0; i < count; i++) {
+            if (i % STEPS_BETWEEN_CLAIMS == 0) claimBeside(compiler.fstSizeInBytes());
             int entry = inOrder[i];
             int end = starts[entry];
             for (int at = starts[entry]; at < starts[entry + 1]; at++) {

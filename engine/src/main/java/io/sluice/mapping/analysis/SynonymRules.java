@@ -2,13 +2,16 @@ package io.sluice.mapping.analysis;
 
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
+import io.sluice.mapping.analysis.CompiledSynonyms.Unusable;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.text.ParseException;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.ObjIntConsumer;
+import java.util.function.LongConsumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.synonym.SolrSynonymParser;
 import org.apache.lucene.analysis.synonym.SynonymMap;
@@ -38,7 +41,7 @@ final class SynonymRules extends SolrSynonymParser {
     /** Null for a definition that is stored already, and must compile. */
     private final @Nullable AnalysisMeter meter = AnalysisMeter.isRunning() ? AnalysisMeter.current() : null;
 
-    private final SynonymPairs collected = new SynonymPairs();
+    private final SynonymPairs collected;
     private long pairs;
 
     /** Whether an unusable entry is only noted, as {@link #fault}, where it would end the reading. */
@@ -46,45 +49,68 @@ final class SynonymRules extends SolrSynonymParser {
 
     private @Nullable String fault;
 
-    private SynonymRules(boolean expand, boolean lenient, Analyzer analyzer, @Nullable Analyzer withoutSynonyms) {
+    private SynonymRules(
+            boolean expand,
+            boolean lenient,
+            Analyzer analyzer,
+            @Nullable Analyzer withoutSynonyms,
+            LongConsumer claim) {
         super(true, expand, analyzer);
+        this.collected = new SynonymPairs(claim);
         this.withoutSynonyms = withoutSynonyms;
         this.lenient = lenient;
     }
 
     /**
-     * Releases before 0.3.0 read them through every step as it is, and took each rule whole or not at all.
+     * Reads the filter's options at once, since a set that is compiled already does not need the result. Releases before 0.3.0 read
+     * rules through every step as it is, and took each whole or not at all.
      *
-     * @param onUnusable null for rules in the settings, which are refused then. A set is stored already, and must compile for any index
+     * @param ofSet false for rules in the settings, which are refused if one is unusable. A set is stored already, and must compile for any index
      */
-    static SynonymMap read(
-            List<String> lines,
-            JsonOptions options,
+    static SynonymSource.Compiler compiler(JsonOptions options, Chain before, Edition edition, boolean ofSet) {
+        boolean lenient = options.flag("lenient", false);
+        boolean expand = options.flag("expand", true);
+        return (lines, claim) -> {
+            CompiledSynonyms compiled = read(lines, lenient, expand, before, edition, ofSet, claim);
+            Unusable unusable = compiled.firstUnusable();
+            if (unusable == null || ofSet) return compiled;
+            throw options.error("cannot use the rule [" + unusable.rule() + "]: " + unusable.complaint());
+        };
+    }
+
+    private static CompiledSynonyms read(
+            Iterable<String> lines,
+            boolean lenient,
+            boolean expand,
             Chain before,
             Edition edition,
-            @Nullable ObjIntConsumer<String> onUnusable) {
+            boolean ofSet,
+            LongConsumer claim) {
         boolean corrected = edition.includes(Edition.SINCE_0_3);
-        boolean lenient = options.flag("lenient", false);
         Chain steps = before.forSynonymRules(corrected);
         // An entry that OpenSearch leaves out would take words from the entries that it applies, and lose their hits.
         Chain others = lenient && edition.includes(Edition.SINCE_0_4) ? steps : steps.withoutSynonyms();
         try (Analyzer analyzer = analyzerOf(steps);
                 Analyzer withoutSynonyms = others.equals(steps) ? null : analyzerOf(others)) {
-            var rules = new SynonymRules(options.flag("expand", true), lenient && corrected, analyzer, withoutSynonyms);
-            rules.forgiving = onUnusable != null;
-            for (int from = 0; from < lines.size(); from += LINES_AT_ONCE) {
-                int to = Math.min(lines.size(), from + LINES_AT_ONCE);
-                if (rules.faultIn(String.join("\n", lines.subList(from, to))) == null) continue;
+            var rules = new SynonymRules(expand, lenient && corrected, analyzer, withoutSynonyms, claim);
+            rules.forgiving = ofSet;
+            Unusable first = null;
+            boolean hasCjk = false;
+            Iterator<String> next = lines.iterator();
+            for (int from = 1; next.hasNext() && (ofSet || first == null); from += LINES_AT_ONCE) {
+                List<String> some = new ArrayList<>(LINES_AT_ONCE);
+                while (some.size() < LINES_AT_ONCE && next.hasNext()) some.add(next.next());
+                String text = String.join("\n", some);
+                hasCjk = hasCjk || text.codePoints().anyMatch(SpelledForms::isCjk);
+                if (rules.faultIn(text) == null) continue;
                 // A pair that is added twice counts once.
-                for (int at = from; at < to; at++) {
-                    String fault = rules.faultIn(lines.get(at));
-                    if (fault == null || lenient) continue;
-                    if (onUnusable == null)
-                        throw options.error("cannot use the rule [" + lines.get(at) + "]: " + fault);
-                    onUnusable.accept(fault, at + 1);
+                for (int at = 0; at < some.size(); at++) {
+                    String fault = rules.faultIn(some.get(at));
+                    if (fault != null && !lenient && first == null)
+                        first = new Unusable(from + at, some.get(at), fault);
                 }
             }
-            return rules.build();
+            return new CompiledSynonyms(rules.build(), hasCjk, first);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } finally {

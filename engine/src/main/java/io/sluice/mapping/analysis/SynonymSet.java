@@ -6,6 +6,8 @@ import io.sluice.error.SluiceException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The rules of one version of a named set, in Solr's syntax. A refusal names a rule by its line, and the first is line 1. */
 public record SynonymSet(List<Rule> rules) {
@@ -77,18 +79,19 @@ public record SynonymSet(List<Rule> rules) {
         return (inputs > 0 ? inputs : entries) * entries;
     }
 
-    public SluiceException refusal(int line, String complaint) {
-        String text = rules.get(line - 1).synonyms;
+    private SluiceException refusal(int line, String complaint) {
+        return refusal(line, rules.get(line - 1).synonyms, complaint);
+    }
+
+    public static SluiceException refusal(int line, String text, String complaint) {
         String shown = text.length() > SHOWN_LENGTH ? text.substring(0, SHOWN_LENGTH) + "..." : text;
         return SluiceException.illegalArgument("the synonym rule at line " + line + ", [" + shown + "], " + complaint);
     }
 
-    List<String> texts() {
-        return rules.stream().map(Rule::synonyms).toList();
-    }
-
-    public static SynonymSet decode(byte[] bytes) {
-        return new SynonymSet(new Decoder(bytes).list(in -> new Rule(in.string(), in.string())));
+    /** The rules of an encoded one, each decoded only as it is reached. */
+    public static Stream<Rule> rulesIn(byte[] bytes) {
+        Decoder in = new Decoder(bytes);
+        return IntStream.range(0, in.count()).mapToObj(_ -> new Rule(in.string(), in.string()));
     }
 
     /** The number of rules in an encoded one. */

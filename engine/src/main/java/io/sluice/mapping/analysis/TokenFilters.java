@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -55,14 +56,17 @@ final class TokenFilters {
 
     private TokenFilters() {}
 
-    /** @param before the steps ahead of this one, which synonym rules go through too */
+    /**
+     * @param before the steps ahead of this one, which synonym rules go through too
+     * @param sets gives the set of a name as this filter reads it
+     */
     static Filter create(
             JsonOptions options,
             Chain before,
             int maxNgramDiff,
             int maxShingleDiff,
             Edition edition,
-            SynonymSource sets) {
+            BiFunction<String, SynonymSource.Compiler, CompiledSynonyms> sets) {
         String type = options.requireText("type");
         return switch (type) {
             case "lowercase" -> LanguageFilters.lowercase(options);
@@ -255,7 +259,11 @@ final class TokenFilters {
     }
 
     private static Filter synonyms(
-            JsonOptions options, Chain before, boolean graph, Edition edition, SynonymSource sets) {
+            JsonOptions options,
+            Chain before,
+            boolean graph,
+            Edition edition,
+            BiFunction<String, SynonymSource.Compiler, CompiledSynonyms> sets) {
         if (options.get("synonyms_path") != null)
             throw options.error("does not support [synonyms_path]; list them in [synonyms], or name a [synonyms_set]");
         options.onlyDefault("format", "solr");
@@ -264,19 +272,19 @@ final class TokenFilters {
             options.require("synonyms");
             if (options.get("updateable") != null) throw options.error("takes [updateable] only with a [synonyms_set]");
             List<String> rules = options.texts("synonyms");
-            return synonyms(rules, SynonymRules.read(rules, options, before, edition, null), graph);
+            return synonyms(
+                    SynonymRules.compiler(options, before, edition, false).compile(rules, _ -> {}), graph);
         }
         if (options.get("synonyms") != null) throw options.error("may have [synonyms] or a [synonyms_set], not both");
         options.onlyDefault("updateable", "true");
-        List<String> rules = sets.read(name).texts();
-        SynonymMap map =
-                SynonymRules.read(rules, options, before, edition, (fault, line) -> sets.onUnusable(name, line, fault));
-        return synonyms(rules, map, graph).with(Trait.UPDATEABLE);
+        return synonyms(sets.apply(name, SynonymRules.compiler(options, before, edition, true)), graph)
+                .with(Trait.UPDATEABLE);
     }
 
     // OpenSearch's [synonym] is Lucene's deprecated filter, whose positions differ from a flattened graph's.
     @SuppressWarnings("deprecation")
-    private static Filter synonyms(List<String> rules, SynonymMap map, boolean graph) {
+    private static Filter synonyms(CompiledSynonyms rules, boolean graph) {
+        SynonymMap map = rules.map();
         if (map.fst == null) return other(UnaryOperator.identity());
         var widths = new SynonymWidths(map);
         UnaryOperator<TokenStream> asGraph = in -> new SynonymsFilter(in, map, widths);
@@ -286,8 +294,7 @@ final class TokenFilters {
                         UnaryOperator.identity())
                 .with(Trait.ADDS_SYNONYMS)
                 .onGraph(asGraph);
-        boolean cjk = rules.stream().anyMatch(rule -> rule.codePoints().anyMatch(SpelledForms::isCjk));
-        return cjk ? filter.with(Trait.CJK_SYNONYMS) : filter;
+        return rules.hasCjk() ? filter.with(Trait.CJK_SYNONYMS) : filter;
     }
 
     private static Filter duplicates() {

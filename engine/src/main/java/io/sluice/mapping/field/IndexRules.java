@@ -50,7 +50,7 @@ public record IndexRules(
                         index.integer("max_ngram_diff", 1, 0, Integer.MAX_VALUE),
                         index.integer("max_shingle_diff", 3, 0, Integer.MAX_VALUE),
                         edition),
-                StringHelper.murmurhash3_x64_128(new BytesRef(analysis.toString()))[0],
+                hashOf(analysis),
                 group(settings, "/mapping/total_fields").integer("limit", 1000, 0, Integer.MAX_VALUE),
                 // A mapping nests twice for each level, and the catalog that holds it must stay readable.
                 group(settings, "/mapping/depth").integer("limit", 20, 1, Json.MAX_NESTING / 2 - 10),
@@ -67,6 +67,11 @@ public record IndexRules(
                 new Similarities(settings.path("similarity")),
                 edition.includes(Edition.SINCE_0_3),
                 edition.includes(Edition.SINCE_0_6));
+    }
+
+    /** The {@link #analysisHash} of an index with this {@code analysis} in its settings. */
+    public static long hashOf(JsonNode analysis) {
+        return StringHelper.murmurhash3_x64_128(new BytesRef(analysis.toString()))[0];
     }
 
     public IndexRules with(Analyzers others) {

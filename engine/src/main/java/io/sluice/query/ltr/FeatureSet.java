@@ -46,7 +46,7 @@ public final class FeatureSet {
     }
 
     /** From its {@link #json}. */
-    static FeatureSet parse(String json) {
+    public static FeatureSet parse(String json) {
         JsonNode whole = Json.parse(json.getBytes(StandardCharsets.UTF_8));
         return new FeatureSet(whole.path("name").asText(), JsonOptions.oneOrMany(whole.get("features")));
     }
@@ -110,6 +110,11 @@ public final class FeatureSet {
     }
 
     long heapBytes() {
-        return (long) MEMORY_PER_CHARACTER * json.length();
+        return heapBytesOf(json.length());
+    }
+
+    /** What a set with a {@link #json} of that length takes. */
+    public static long heapBytesOf(int characters) {
+        return (long) MEMORY_PER_CHARACTER * Math.min(characters, MAX_CHARACTERS);
     }
 }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public record Ranker(FeatureSet features, @Nullable RankingModel model) {
     private static final ScopedValue<Map<Long, Ranker>> LOADED = ScopedValue.newInstance();
 
+    private static final int MODEL_BYTES_FOR_A_STORED_ONE = 4;
+
     /** The two that a catalog names. */
     public enum Kind {
         FEATURESET,
@@ -44,6 +46,18 @@ public record Ranker(FeatureSet features, @Nullable RankingModel model) {
         return new Ranker(
                 FeatureSet.parse(in.string()),
                 in.<RankingModel>optional(_ -> in.flag() ? Forest.readFrom(in) : LinearModel.readFrom(in)));
+    }
+
+    /** The {@link FeatureSet#json} in an encoded one. */
+    public static String featuresIn(byte[] encoded) {
+        return new Decoder(encoded).string();
+    }
+
+    /** What {@link #decode} may take. */
+    public static long mostBytesOf(byte[] encoded) {
+        int featureBytes = new Decoder(encoded).count();
+        return FeatureSet.heapBytesOf(featureBytes)
+                + (long) MODEL_BYTES_FOR_A_STORED_ONE * (encoded.length - featureBytes);
     }
 
     public byte[] encode() {

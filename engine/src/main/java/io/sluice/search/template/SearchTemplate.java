@@ -51,7 +51,12 @@ public final class SearchTemplate {
     }
 
     public long heapBytes() {
-        return (long) BYTES_FOR_A_CHARACTER * (length + 16);
+        return heapBytesOf(length);
+    }
+
+    /** What a source of that length takes once it is compiled. */
+    public static long heapBytesOf(int characters) {
+        return (long) BYTES_FOR_A_CHARACTER * (Math.min(characters, MAX_CHARACTERS) + 16);
     }
 
     /** The JSON text, which is not parsed yet. What is wrong with the parameters is a 400. */

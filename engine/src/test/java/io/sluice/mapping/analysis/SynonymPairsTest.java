@@ -27,7 +27,7 @@ final class SynonymPairsTest {
             Supplier<CharsRef> entry = () -> SynonymMap.Builder.join(
                     Stream.generate(word).limit(1 + random.nextInt(3)).toArray(String[]::new), new CharsRefBuilder());
             SynonymMap.Builder expected = new SynonymMap.Builder(true);
-            SynonymPairs pairs = new SynonymPairs();
+            SynonymPairs pairs = new SynonymPairs(_ -> {});
             for (int left = seed * 3; left > 0; left--) {
                 CharsRef input = entry.get();
                 CharsRef output = entry.get();

@@ -17,6 +17,7 @@ import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -25,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Stores an operator's change to the catalog, and sees to it that indices which the change removes stop taking writes. */
 public final class CatalogEditor {
@@ -36,11 +38,33 @@ public final class CatalogEditor {
 
     private final CatalogService catalogs;
     private final WriteRouter writes;
+    private final Judge judge;
+
+    /** Throws if a change is not to be stored. If it cannot tell yet it says when it can, and otherwise it returns null. */
+    public interface Judge {
+        @Nullable
+        CompletableFuture<?> judge(Catalog before, Catalog after);
+    }
+
+    /** Takes a change out of its batch, which must not wait. */
+    private static final class UndecidedException extends RuntimeException {
+        final transient CompletableFuture<?> decidable;
+
+        UndecidedException(CompletableFuture<?> decidable) {
+            this.decidable = decidable;
+        }
+    }
 
     /** A change in the bucket, and the indices that may still be taking writes which it forbids. */
     public record Stored(CatalogService.Change change, List<IndexMetadata> narrowed) {}
 
+    /** For changes that make no index name a set of synonyms. */
     public CatalogEditor(CatalogService catalogs, WriteRouter writes) {
+        this(catalogs, writes, (_, _) -> null);
+    }
+
+    public CatalogEditor(CatalogService catalogs, WriteRouter writes, Judge judge) {
+        this.judge = judge;
         this.catalogs = catalogs;
         this.writes = writes;
     }
@@ -112,7 +136,7 @@ public final class CatalogEditor {
 
     private CompletableFuture<CatalogService.Change> update(UnaryOperator<Catalog> change, ChangeTerms terms) {
         long leftMillis = Math.max(0, terms.deadline().leftMillis());
-        return catalogs.update(change, terms)
+        return updateOnceJudged(change, terms)
                 .exceptionallyCompose(this::afterFinishingEarlierTry)
                 .orTimeout(leftMillis, TimeUnit.MILLISECONDS)
                 .exceptionally(failure -> {
@@ -126,6 +150,25 @@ public final class CatalogEditor {
                                             ? "it gave no answer in " + leftMillis + " ms"
                                             : cause.getMessage()));
                 });
+    }
+
+    private CompletableFuture<CatalogService.Change> updateOnceJudged(
+            UnaryOperator<Catalog> change, ChangeTerms terms) {
+        UnaryOperator<Catalog> judged = before -> {
+            Catalog after = change.apply(before);
+            CompletableFuture<?> decidable = judge.judge(before, after);
+            if (decidable != null) throw new UndecidedException(decidable);
+            return after;
+        };
+        return catalogs.update(judged, terms)
+                .exceptionallyCompose(failure -> Failures.unwrap(failure) instanceof UndecidedException undecided
+                        ? undecided.decidable.thenCompose(_ -> updateOnceJudged(change, terms))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** For a change that a job will store later, by other means. It fails if the result would be refused here. */
+    public CompletableFuture<?> judgeAhead(Catalog before, Catalog after) {
+        return Objects.requireNonNullElse(judge.judge(before, after), CompletableFuture.completedFuture(true));
     }
 
     /**

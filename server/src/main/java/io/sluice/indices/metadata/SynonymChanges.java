@@ -9,6 +9,7 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.SynonymSets;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
+import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Uuids;
 import io.sluice.mapping.LiveSynonyms;
@@ -19,6 +20,7 @@ import io.sluice.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -55,7 +57,7 @@ public final class SynonymChanges {
         this.transport = transport;
         transport.register(PREPARE, (_, request) -> {
             Staged staged = Records.fromBytes(request, Staged.class);
-            return synonyms.prepare(staged.name, staged.tag).thenApply(_ -> new byte[0]);
+            return synonyms.prepareAndCheck(staged.name, staged.tag).thenApply(_ -> new byte[0]);
         });
     }
 
@@ -91,13 +93,22 @@ public final class SynonymChanges {
         if (staged == null) throw changedMeanwhile(name);
         Layout layout = cluster.layout();
         byte[] request = Records.toBytes(new Staged(name, staged.tag()));
-        CompletableFuture<?> others = CompletableFuture.allOf(layout.nodes().keySet().stream()
+        List<CompletableFuture<byte[]>> others = layout.nodes().keySet().stream()
                 .filter(node -> layout.isAlive(node) && !node.equals(cluster.localNode()))
                 .map(node -> transport.call(node, PREPARE, request, CatalogEditor.DEFAULT_TIMEOUT))
-                .toArray(CompletableFuture<?>[]::new));
+                .toList();
         return synonyms.prepareAndCheck(name, staged.tag())
-                .thenCompose(_ -> others.handle((_, _) -> true)
-                        .completeOnTimeout(false, STRAGGLERS.toMillis(), TimeUnit.MILLISECONDS));
+                .thenCompose(_ -> CompletableFuture.allOf(others.toArray(CompletableFuture<?>[]::new))
+                        .handle((_, _) -> true)
+                        .completeOnTimeout(false, STRAGGLERS.toMillis(), TimeUnit.MILLISECONDS))
+                .thenRun(() -> others.forEach(SynonymChanges::requireRoom));
+    }
+
+    /** A node with a smaller heap may have none. Any other failure only makes that node compile the set later. */
+    private static void requireRoom(CompletableFuture<?> call) {
+        if (call.state() == Future.State.FAILED
+                && Failures.unwrap(call.exceptionNow()) instanceof SluiceException refusal
+                && refusal.status() == 429) throw refusal;
     }
 
     public static SluiceException changedMeanwhile(String name) {

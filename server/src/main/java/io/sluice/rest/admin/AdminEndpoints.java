@@ -1,5 +1,6 @@
 package io.sluice.rest.admin;
 
+import io.sluice.catalog.AttachmentLeases;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.ClusterView;
@@ -79,7 +80,8 @@ public final class AdminEndpoints {
             StalenessSetting staleness,
             WildcardDeletes wildcards) {
         IndexResolver resolver = new IndexResolver(catalogs);
-        CatalogEditor editor = new CatalogEditor(catalogs, writes);
+        CatalogEditor editor = new CatalogEditor(catalogs, writes, schemas.synonyms()::judge);
+        AttachmentLeases<byte[]> contents = AttachmentLeases.ofContents(catalogs, memory.requests());
         health = new HealthWatch(catalogs, admin);
         NodeReports reports = new NodeReports(cluster, transport, copies, traffic, memory, searches);
         lifecycle = new IndexLifecycle(resolver, editor, cluster, health);
@@ -95,10 +97,10 @@ public final class AdminEndpoints {
                                         new AwaitedTargets(jobs, editor))
                                 .routes(),
                         new AnalyzeEndpoint(resolver, schemas).routes(),
-                        new ScriptEndpoints(catalogs, resolver, editor).routes(),
-                        new RankingEndpoints(catalogs, resolver, editor, schemas).routes(),
+                        new ScriptEndpoints(contents, resolver, editor).routes(),
+                        new RankingEndpoints(contents, resolver, editor, schemas).routes(),
                         new SynonymEndpoints(
-                                        catalogs,
+                                        contents,
                                         resolver,
                                         editor,
                                         new SynonymChanges(catalogs, editor, schemas.synonyms(), cluster, transport))

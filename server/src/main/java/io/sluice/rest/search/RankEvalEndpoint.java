@@ -55,7 +55,7 @@ record RankEvalEndpoint(Searches searches) {
             JsonOptions entry = options(each, "an entry of [templates]");
             JsonOptions template = options(entry.require("template"), "[template]");
             template.onlyDefault("lang", SearchTemplate.LANGUAGE);
-            byId.put(entry.requireText("id"), templates.find(template, request));
+            byId.put(entry.requireText("id"), templates.find(template, request, request.memory()));
             entry.finish();
         }
         body.finish();

@@ -7,6 +7,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.json.JsonSize;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.RestRequest;
 import io.sluice.search.message.SearchBody;
 import io.sluice.search.serve.TemplateCache;
@@ -37,11 +38,13 @@ final class Templates {
         for (String flag : List.of("explain", "profile")) {
             if (body.flag(flag, false)) added.put(flag, true);
         }
-        return find(body, request).thenApply(template -> {
-            byte[] json = render(template, params, request);
-            if (added.isEmpty()) return request.withBody(json);
-            return request.withBody(Json.toBytes(request.withBody(json).json().setAll(added)));
-        });
+        return request.memory()
+                .during(step -> find(body, request, step).thenApply(template -> {
+                    byte[] json = render(template, params, request);
+                    if (added.isEmpty()) return request.withBody(json);
+                    return request.withBody(
+                            Json.toBytes(request.withBody(json).json().setAll(added)));
+                }));
     }
 
     static JsonNode paramsIn(JsonOptions options) {
@@ -50,15 +53,16 @@ final class Templates {
         return params;
     }
 
-    /** The one that {@code source} has or {@code id} names. It finishes the options. */
-    CompletableFuture<SearchTemplate> find(JsonOptions options, RestRequest request) {
+    /** The one that {@code source} has or {@code id} names, which counts until the holder is closed. It finishes the options. */
+    CompletableFuture<SearchTemplate> find(JsonOptions options, RestRequest request, MemoryClaim holder) {
         String id = options.text("id");
         JsonNode source = options.get(options.get("inline") == null ? "source" : "inline");
         options.finish();
         if ((id == null) == (source == null))
             throw SluiceException.invalid("a template needs either its [source] or the [id] of a stored one");
         TemplateCache cache = searches.service().templates();
-        if (source != null) return CompletableFuture.completedFuture(cache.compile(SearchTemplate.sourceOf(source)));
+        if (source != null)
+            return CompletableFuture.completedFuture(cache.compile(SearchTemplate.sourceOf(source), holder));
         String name = Objects.requireNonNull(id);
         Duration asked = new SearchParameters(request).maxStaleness();
         Duration byDefault =
@@ -66,7 +70,7 @@ final class Templates {
         CompletableFuture<Attachment> stored = byDefault == null
                 ? stored(name, asked)
                 : searches.fallback().either(() -> stored(name, asked), () -> stored(name, byDefault));
-        return stored.thenCompose(cache::load);
+        return stored.thenCompose(template -> cache.load(template, holder));
     }
 
     private CompletableFuture<Attachment> stored(String id, Duration maxStaleness) {

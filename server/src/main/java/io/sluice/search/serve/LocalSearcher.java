@@ -115,14 +115,15 @@ public final class LocalSearcher implements ShardSearcher {
         CompletableFuture<?> compiled = Cancellable.then(mappings(query), _ -> compiled(query.shards()));
         CompletableFuture<?> ready = query.patient() ? Cancellable.then(compiled, _ -> tokens(query)) : compiled;
         return Cancellable.then(
-                Cancellable.then(ready, _ -> rankers.load(query.task().body().rankers())), loaded -> {
+                ready,
+                _ -> rankers.with(query.task().body().rankers(), loaded -> {
                     TakenViews taken = roomFor(query.shards(), loaded);
                     try {
                         return answer(query, taken, arrivedNanos);
                     } finally {
                         taken.release();
                     }
-                });
+                }));
     }
 
     private CompletableFuture<Void> compiled(List<ShardRef> shards) {
@@ -347,8 +348,9 @@ public final class LocalSearcher implements ShardSearcher {
     @Override
     public CompletableFuture<List<byte[]>> fetch(NodeFetch fetch) {
         return Cancellable.then(
-                withSynonyms(rankers.load(fetch.task().body().rankers()), fetch.shards()),
-                loaded -> fetch(fetch, roomFor(fetch.shards(), loaded)));
+                withSynonyms(CompletableFuture.completedFuture(fetch), fetch.shards()),
+                _ -> rankers.with(
+                        fetch.task().body().rankers(), loaded -> fetch(fetch, roomFor(fetch.shards(), loaded))));
     }
 
     private CompletableFuture<List<byte[]>> fetch(NodeFetch fetch, TakenViews taken) {

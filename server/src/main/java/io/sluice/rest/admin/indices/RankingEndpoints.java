@@ -7,8 +7,8 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import io.sluice.binary.Formats;
 import io.sluice.catalog.AlreadyExistsException;
 import io.sluice.catalog.Attachment;
+import io.sluice.catalog.AttachmentLeases;
 import io.sluice.catalog.Catalog;
-import io.sluice.catalog.CatalogService;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexResolver;
 import io.sluice.indices.metadata.CatalogEditor;
@@ -47,7 +47,7 @@ public final class RankingEndpoints {
             Set.of(Ranker.Kind.FEATURESET.stored(), Ranker.Kind.MODEL.stored(), MODEL_SOURCE);
     private static final int MAX_NAME_LENGTH = 255;
 
-    private final CatalogService catalogs;
+    private final AttachmentLeases<byte[]> contents;
     private final IndexResolver resolver;
     private final CatalogEditor editor;
     private final Schemas schemas;
@@ -86,8 +86,9 @@ public final class RankingEndpoints {
         }
     }
 
-    public RankingEndpoints(CatalogService catalogs, IndexResolver resolver, CatalogEditor editor, Schemas schemas) {
-        this.catalogs = catalogs;
+    public RankingEndpoints(
+            AttachmentLeases<byte[]> contents, IndexResolver resolver, CatalogEditor editor, Schemas schemas) {
+        this.contents = contents;
         this.resolver = resolver;
         this.editor = editor;
         this.schemas = schemas;
@@ -172,11 +173,10 @@ public final class RankingEndpoints {
             Attachment old = element.in(seen);
             CompletableFuture<List<JsonNode>> before = old == null
                     ? CompletableFuture.completedFuture(List.of())
-                    : catalogs.contentOf(old)
-                            .thenApply(bytes -> JsonOptions.oneOrMany(
-                                    RawJson.of(Ranker.decode(bytes).features().json())
-                                            .tree()
-                                            .get("features")));
+                    : featuresOf(old, request).thenApply(json -> {
+                        request.memory().add(FeatureSet.heapBytesOf(json.length()));
+                        return JsonOptions.oneOrMany(RawJson.of(json).tree().get("features"));
+                    });
             return before.thenComposeAsync(features -> store(
                     element,
                     new Ranker(new FeatureSet(element.name, joined(features, added, merges)), null),
@@ -218,13 +218,14 @@ public final class RankingEndpoints {
         inner.finish();
 
         return resolver.latest()
-                .thenCompose(catalog -> catalogs.contentOf(set.requireIn(catalog)))
-                .thenCompose(bytes -> {
+                .thenCompose(catalog -> featuresOf(set.requireIn(catalog), request))
+                .thenComposeAsync(json -> {
+                    request.memory().add(FeatureSet.heapBytesOf(json.length()));
                     if (definition.isTextual())
                         request.memory()
                                 .add(JsonSize.of(definition.asText().getBytes(StandardCharsets.UTF_8))
                                         .treeBytes());
-                    FeatureSet features = Ranker.decode(bytes).features();
+                    FeatureSet features = FeatureSet.parse(json);
                     Ranker ranker = new Ranker(features, RankingModel.parse(type, definition, features));
                     Attachment asSent = Attachment.of(MODEL_SOURCE, element.stored(), Json.toBytes(source));
                     return store(element, ranker, body, List.of(asSent), request, catalog -> {
@@ -246,7 +247,9 @@ public final class RankingEndpoints {
         JsonNode validation = body.get("validation");
         body.finish();
         List<Attachment> all = new ArrayList<>(beside);
-        all.add(Attachment.of(element.kind.stored(), element.stored(), ranker.encode()));
+        byte[] encoded = ranker.encode();
+        request.memory().requireRoomAlone(encoded.length + Ranker.mostBytesOf(encoded));
+        all.add(Attachment.of(element.kind.stored(), element.stored(), encoded));
         AtomicBoolean isNew = new AtomicBoolean();
         return validate(ranker.features(), validation, request)
                 .thenCompose(_ -> change(request, catalog -> {
@@ -332,9 +335,7 @@ public final class RankingEndpoints {
         ObjectNode shown = element.describe();
         ObjectNode source = shown.putObject("_source").put("name", element.name).put("type", element.kind.label());
         Attachment asSent = catalog.extensions().attachment(MODEL_SOURCE, element.stored());
-        return catalogs.contentOf(element.requireIn(catalog)).thenCompose(bytes -> {
-            String features = Ranker.decode(bytes).features().json();
-            request.memory().add(4L * features.length());
+        return featuresOf(element.requireIn(catalog), request).thenCompose(features -> {
             if (element.kind == Ranker.Kind.FEATURESET) {
                 source.putRawValue("featureset", new RawValue(features));
                 return CompletableFuture.completedFuture(shown);
@@ -343,12 +344,22 @@ public final class RankingEndpoints {
                     .put("name", element.name)
                     .putRawValue("feature_set", new RawValue(features));
             if (!whole || asSent == null) return CompletableFuture.completedFuture(shown);
-            return catalogs.contentOf(asSent).thenApply(json -> {
+            return contents.lease(asSent.tag(), request.memory()).thenApply(json -> {
                 request.memory().add(4L * json.length);
                 model.putRawValue("model", new RawValue(new String(json, StandardCharsets.UTF_8)));
                 return shown;
             });
         });
+    }
+
+    /** The JSON of a set's or a model's features, which the request pays for. */
+    private CompletableFuture<String> featuresOf(Attachment ranker, RestRequest request) {
+        return request.memory()
+                .during(step -> contents.lease(ranker.tag(), step).thenApplyAsync(bytes -> {
+                    String json = Ranker.featuresIn(bytes);
+                    request.memory().add(4L * json.length());
+                    return json;
+                }));
     }
 
     private static JsonOptions options(JsonNode json, String owner) {

@@ -3,14 +3,15 @@ package io.sluice.rest.admin.indices;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Attachment;
+import io.sluice.catalog.AttachmentLeases;
 import io.sluice.catalog.Catalog;
-import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.StoredScripts;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexResolver;
 import io.sluice.indices.metadata.CatalogEditor;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
+import io.sluice.json.JsonSize;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
@@ -43,12 +44,12 @@ public final class ScriptEndpoints {
             "aggs",
             Purpose.AGGREGATION);
 
-    private final CatalogService catalogs;
+    private final AttachmentLeases<byte[]> contents;
     private final IndexResolver resolver;
     private final CatalogEditor editor;
 
-    public ScriptEndpoints(CatalogService catalogs, IndexResolver resolver, CatalogEditor editor) {
-        this.catalogs = catalogs;
+    public ScriptEndpoints(AttachmentLeases<byte[]> contents, IndexResolver resolver, CatalogEditor editor) {
+        this.contents = contents;
         this.resolver = resolver;
         this.editor = editor;
     }
@@ -109,7 +110,9 @@ public final class ScriptEndpoints {
             throw script.invalid("options", "may only name JSON as the [content_type]");
         script.finish();
         return CompletableFuture.supplyAsync(() -> {
-                    var _ = new SearchTemplate(SearchTemplate.sourceOf(source));
+                    String text = SearchTemplate.sourceOf(source);
+                    request.memory().add(SearchTemplate.heapBytesOf(text.length()));
+                    var _ = new SearchTemplate(text);
                     return Attachment.of(SearchTemplate.KIND, id, Json.toBytes(source));
                 })
                 .thenCompose(template -> ChangeRequests.edit(editor, request, catalog -> {
@@ -130,8 +133,10 @@ public final class ScriptEndpoints {
             Attachment template = catalog.extensions().attachment(SearchTemplate.KIND, id);
             ObjectNode answer = Json.object().put("_id", id).put("found", source != null || template != null);
             if (template != null)
-                return catalogs.contentOf(template)
-                        .thenApply(json -> RestResponse.ok(answer.set("script", describe(Json.parse(json)))));
+                return contents.lease(template.tag(), request.memory()).thenApply(json -> {
+                    request.memory().add(JsonSize.of(json).treeBytes());
+                    return RestResponse.ok(answer.set("script", describe(Json.parse(json))));
+                });
             if (source != null)
                 answer.putObject("script").put("lang", Script.LANGUAGE).put("source", source);
             return CompletableFuture.completedFuture(RestResponse.json(source == null ? 404 : 200, answer));

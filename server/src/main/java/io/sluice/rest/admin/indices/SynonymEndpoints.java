@@ -5,8 +5,8 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Attachment;
+import io.sluice.catalog.AttachmentLeases;
 import io.sluice.catalog.Catalog;
-import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.SynonymSets;
 import io.sluice.error.SluiceException;
 import io.sluice.failure.Errors;
@@ -18,6 +18,7 @@ import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.SynonymSet;
 import io.sluice.mapping.analysis.SynonymSet.Rule;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
@@ -30,6 +31,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** {@code _synonyms}, as Elasticsearch has it. A change of one rule stores the whole set again. */
@@ -40,14 +43,14 @@ public final class SynonymEndpoints {
     /** Of a change to one rule, which starts again if another change of its set comes first. */
     private static final int TRIES = 4;
 
-    private final CatalogService catalogs;
+    private final AttachmentLeases<byte[]> contents;
     private final IndexResolver resolver;
     private final CatalogEditor editor;
     private final SynonymChanges changes;
 
     public SynonymEndpoints(
-            CatalogService catalogs, IndexResolver resolver, CatalogEditor editor, SynonymChanges changes) {
-        this.catalogs = catalogs;
+            AttachmentLeases<byte[]> contents, IndexResolver resolver, CatalogEditor editor, SynonymChanges changes) {
+        this.contents = contents;
         this.resolver = resolver;
         this.editor = editor;
         this.changes = changes;
@@ -168,28 +171,31 @@ public final class SynonymEndpoints {
         String name = nameIn(request);
         return resolver.latest().thenCompose(seen -> {
             Attachment old = SynonymSets.require(name, seen);
-            return read(old, request).thenCompose(present -> {
-                List<Rule> rules = new ArrayList<>(present);
-                int place = placeOf(request, rules, next == null);
-                if (next == null) rules.remove(place);
-                else if (place < 0) rules.add(next);
-                else rules.set(place, next);
-                return store(request, rules, catalog -> {
-                            if (SynonymSets.require(name, catalog).tag() != old.tag())
-                                throw SynonymChanges.changedMeanwhile(name);
-                        })
-                        .thenApply(acknowledged ->
-                                result(next == null ? "deleted" : place < 0 ? "created" : "updated", acknowledged));
-            });
+            return request.memory()
+                    .during(attempt -> editable(old, attempt).thenCompose(rules -> {
+                        int place = placeOf(request, rules, next == null);
+                        if (next == null) rules.remove(place);
+                        else if (place < 0) rules.add(next);
+                        else rules.set(place, next);
+                        return store(request, rules, catalog -> {
+                                    if (SynonymSets.require(name, catalog).tag() != old.tag())
+                                        throw SynonymChanges.changedMeanwhile(name);
+                                })
+                                .thenApply(acknowledged -> result(
+                                        next == null ? "deleted" : place < 0 ? "created" : "updated", acknowledged));
+                    }));
         });
     }
 
     private static int placeOf(RestRequest request, List<Rule> rules, boolean mustExist) {
         String id = request.required("rule");
         int place = rules.stream().map(Rule::id).toList().indexOf(id);
-        if (place < 0 && mustExist)
-            throw new SluiceException(404, "resource_not_found_exception", "synonym rule [" + id + "] not found");
+        if (place < 0 && mustExist) throw missingRule(id);
         return place;
+    }
+
+    private static SluiceException missingRule(String id) {
+        return new SluiceException(404, "resource_not_found_exception", "synonym rule [" + id + "] not found");
     }
 
     private CompletableFuture<Boolean> store(RestRequest request, List<Rule> rules, Consumer<Catalog> check) {
@@ -207,20 +213,25 @@ public final class SynonymEndpoints {
     }
 
     private CompletableFuture<RestResponse> get(RestRequest request) {
-        return rulesOf(request).thenApply(rules -> {
-            ObjectNode answer = Json.object().put("count", rules.size());
+        return contentOf(request).thenApplyAsync(set -> {
+            ObjectNode answer = Json.object().put("count", SynonymSet.sizeOf(set));
             ArrayNode shown = answer.putArray(SynonymSets.OPTION);
-            for (Rule rule : page(rules, request)) {
+            page(SynonymSet.rulesIn(set), request).forEach(rule -> {
                 request.memory()
                         .add(2L * BYTES_FOR_A_RULE + 2L * rule.synonyms().length());
                 shown.add(describe(rule));
-            }
+            });
             return RestResponse.ok(answer);
         });
     }
 
     private CompletableFuture<RestResponse> getRule(RestRequest request) {
-        return rulesOf(request).thenApply(rules -> RestResponse.ok(describe(rules.get(placeOf(request, rules, true)))));
+        String id = request.required("rule");
+        return contentOf(request)
+                .thenApplyAsync(set -> RestResponse.ok(describe(SynonymSet.rulesIn(set)
+                        .filter(rule -> rule.id().equals(id))
+                        .findFirst()
+                        .orElseThrow(() -> missingRule(id)))));
     }
 
     private static ObjectNode describe(Rule rule) {
@@ -235,8 +246,9 @@ public final class SynonymEndpoints {
                     .toList();
             ObjectNode answer = Json.object().put("count", sets.size());
             CompletableFuture<ArrayNode> results = CompletableFuture.completedFuture(answer.putArray("results"));
-            for (Attachment set : page(sets, request))
-                results = results.thenCompose(some -> catalogs.contentOf(set)
+            for (Attachment set : page(sets.stream(), request).toList())
+                results = results.thenCompose(some -> request.memory()
+                        .during(step -> contents.lease(set.tag(), step))
                         .thenApply(bytes -> some.add(Json.object()
                                 .put(SynonymSets.OPTION, set.name())
                                 .put("count", SynonymSet.sizeOf(bytes)))));
@@ -244,22 +256,23 @@ public final class SynonymEndpoints {
         });
     }
 
-    private static <T> List<T> page(List<T> all, RestRequest request) {
+    private static <T> Stream<T> page(Stream<T> all, RestRequest request) {
         int from = request.integer("from", 0);
         int size = request.integer("size", 10);
         if (from < 0 || size < 0) throw SluiceException.illegalArgument("[from] and [size] cannot be negative");
-        return all.stream().skip(from).limit(size).toList();
+        return all.skip(from).limit(size);
     }
 
-    private CompletableFuture<List<Rule>> rulesOf(RestRequest request) {
+    private CompletableFuture<byte[]> contentOf(RestRequest request) {
         return resolver.lookUp(catalog -> SynonymSets.require(nameIn(request), catalog))
-                .thenCompose(set -> read(set, request));
+                .thenCompose(set -> contents.lease(set.tag(), request.memory()));
     }
 
-    private CompletableFuture<List<Rule>> read(Attachment set, RestRequest request) {
-        return catalogs.contentOf(set).thenApply(bytes -> {
-            request.memory().add(3L * bytes.length + (long) BYTES_FOR_A_RULE * SynonymSet.sizeOf(bytes));
-            return SynonymSet.decode(bytes).rules();
+    /** The claim pays for the rules, and for storing them again. That is no more than it took to send them. */
+    private CompletableFuture<List<Rule>> editable(Attachment set, MemoryClaim claim) {
+        return contents.lease(set.tag(), claim).thenApplyAsync(bytes -> {
+            claim.add(3L * bytes.length + (long) BYTES_FOR_A_RULE * SynonymSet.sizeOf(bytes));
+            return SynonymSet.rulesIn(bytes).collect(Collectors.toCollection(ArrayList::new));
         });
     }
 }
