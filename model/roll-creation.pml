@@ -14,6 +14,7 @@ typedef Key { bool exists; byte creator; byte promised; byte bidder; byte ballot
 Key keys[KEYS];
 byte mark;    /* the number under which the first key was first created */
 byte chosen;
+bool unmarked;
 
 inline first() { if :: k = 0 :: k = 1 :: k = 2 fi }
 inline second() { if :: k = (k + 1) % KEYS :: k = (k + 2) % KEYS fi }
@@ -115,8 +116,16 @@ proctype Round(byte mine) {
   atomic { count(has_taken) >= 2 -> assert(chosen == 0 || chosen == value); chosen = value; k = 0; value = 0 }
 }
 
+/* An older release may have created the first key, with no mark. A node that starts gives it one that no creator has. */
 init {
+  if
+  :: skip
+  :: atomic { keys[0].exists = true; unmarked = true }
+  fi;
   atomic { run Round(1); run Round(FENCE + 1) }
+#ifndef BREAK_OLD_KEY_GETS_NO_MARK
+  atomic { if :: unmarked && mark == 0 -> mark = 255 :: else fi }
+#endif
   atomic {
     keys[0].exists ->
     keys[0].exists = false; keys[0].creator = 0; keys[0].promised = 0; keys[0].bidder = 0; keys[0].ballot = 0; keys[0].value = 0

@@ -176,10 +176,15 @@ public final class Requests {
      * differ from anything that the key held before.
      */
     public Outcome write(String key, byte[] bytes, Condition condition) {
+        return write(key, bytes, condition, () -> {});
+    }
+
+    /** The same, but it runs that whenever the key turns out to be absent. That may throw, or else the write waits for the key to come back. */
+    public Outcome write(String key, byte[] bytes, Condition condition, Runnable ifAbsent) {
         sender.health().onConditionalWrite();
         waitWhileUnsafe();
         try (FailureStreak oddRefusals = sender.watch(new StoreRequest(StoreRequest.Verb.PUT, key, bytes.length))) {
-            Outcome outcome = write(bytes, condition, oddRefusals);
+            Outcome outcome = write(bytes, condition, oddRefusals, ifAbsent);
             waitWhileUnsafe();
             return outcome;
         }
@@ -189,7 +194,7 @@ public final class Requests {
         if (sender.health().unsafe() != null) sender.pause(Fibers.FOREVER);
     }
 
-    private Outcome write(byte[] bytes, Condition condition, FailureStreak oddRefusals) {
+    private Outcome write(byte[] bytes, Condition condition, FailureStreak oddRefusals, Runnable ifAbsent) {
         String key = oddRefusals.storeRequest().key();
         CompletableFuture<String> accepted = new CompletableFuture<>();
         Function<BlobStore, CompletableFuture<String>> put = store -> {
@@ -219,6 +224,7 @@ public final class Requests {
             if (stored != null && Arrays.equals(stored.bytes(), bytes)) return new Outcome.Won(stored.etag());
             if (stored != null && !condition.equals(new Condition.Matches(stored.etag())))
                 return new Outcome.Lost(stored);
+            if (stored == null) ifAbsent.run();
             // Cleanup may have just deleted it. If this lasts, the store has the condition wrong.
             String what = stored == null ? "the key is absent" : "If-Match gives its current ETag, " + stored.etag();
             sender.onFailure(

@@ -116,7 +116,8 @@ public record IndexMetadata(
 
     /** For how long a deleted document's version is remembered. */
     public Duration keepDeletes() {
-        return TimeValues.parse(GC_DELETES, settings().path(GC_DELETES).asText(DEFAULT_GC_DELETES));
+        return TimeValues.parseStoredRetention(
+                GC_DELETES, settings().path(GC_DELETES).asText(DEFAULT_GC_DELETES));
     }
 
     /** For how long it can be rewound, or 0. */
@@ -124,7 +125,9 @@ public record IndexMetadata(
         JsonNode value = settings().path("history").path("retention");
         return value.isTextual()
                 ? Math.max(
-                        0, TimeValues.parse(HISTORY_RETENTION, value.asText()).toMillis())
+                        0,
+                        TimeValues.parseStoredRetention(HISTORY_RETENTION, value.asText())
+                                .toMillis())
                 : 0;
     }
 

@@ -15,9 +15,9 @@ public record SnapshotTimetable(long intervalMillis, long retentionMillis) {
         return new SnapshotTimetable(
                 Math.max(
                         0,
-                        TimeValues.parse(INTERVAL, own.path("interval").asText("0"))
+                        TimeValues.parseStored(INTERVAL, own.path("interval").asText("0"))
                                 .toMillis()),
-                TimeValues.parse(RETENTION, own.path("retention").asText(DEFAULT_RETENTION))
+                TimeValues.parseStoredRetention(RETENTION, own.path("retention").asText(DEFAULT_RETENTION))
                         .toMillis());
     }
 

@@ -17,6 +17,10 @@ public final class Keys {
     public static final String SHARDS = "shards/";
     public static final String CHAPTERS = "chapters/";
     public static final String BEGUN = "begun/";
+
+    /** Stored before anything is copied into a backup, so that a node needs no listing to see that the bucket is one. */
+    public static final String BACKUP_BEGUN = BEGUN + "backup";
+
     public static final String JOBS = "jobs/";
     public static final String PROBES = "probes/";
     public static final String RACE_MARKERS = PROBES + "racing-";

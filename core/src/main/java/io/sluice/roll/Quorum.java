@@ -20,7 +20,7 @@ final class Quorum {
 
     private Quorum() {}
 
-    static List<RollKey> answers(List<CompletableFuture<RollKey>> requests) {
+    static <T> List<T> answers(List<CompletableFuture<T>> requests) {
         return requests.stream()
                 .filter(request -> request.state() == Future.State.SUCCESS)
                 .map(CompletableFuture::join)
@@ -28,9 +28,9 @@ final class Quorum {
     }
 
     /** Throws once so many have failed that the rest are no majority. */
-    static void await(Fibers fibers, List<CompletableFuture<RollKey>> requests) {
+    static <T> void await(Fibers fibers, List<CompletableFuture<T>> requests) {
         while (answers(requests).size() < MAJORITY) {
-            List<CompletableFuture<RollKey>> failed = requests.stream()
+            List<CompletableFuture<T>> failed = requests.stream()
                     .filter(CompletableFuture::isCompletedExceptionally)
                     .toList();
             if (requests.size() - failed.size() < MAJORITY) fibers.await(failed.getFirst());

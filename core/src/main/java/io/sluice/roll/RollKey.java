@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One of the roll's keys, as it was at some time after {@code sentAt}. For fibers only.
@@ -96,6 +97,14 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt, SeenKe
     }
 
     private boolean hasNeverVoted() {
+        return isFirstState(vote);
+    }
+
+    static boolean mayHaveVoted(@Nullable Blob stored) {
+        return stored != null && decode(stored).filter(RollKey::isFirstState).isEmpty();
+    }
+
+    private static boolean isFirstState(Vote vote) {
         return vote.promised() == 0 && vote.bidder() != 0;
     }
 

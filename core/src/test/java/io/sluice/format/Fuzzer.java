@@ -36,6 +36,16 @@ public final class Fuzzer {
 
     public static boolean accepts(Consumer<byte[]> decoder, byte[] input, String where) {
         long before = THREADS.getCurrentThreadAllocatedBytes();
+        boolean accepted = decodes(decoder, input, where);
+        if (THREADS.getCurrentThreadAllocatedBytes() - before < MAX_ALLOCATED_BYTES) return accepted;
+        // The first input to reach a library also pays for loading its classes.
+        before = THREADS.getCurrentThreadAllocatedBytes();
+        decodes(decoder, input, where);
+        assertThat(THREADS.getCurrentThreadAllocatedBytes() - before).as(where).isLessThan(MAX_ALLOCATED_BYTES);
+        return accepted;
+    }
+
+    private static boolean decodes(Consumer<byte[]> decoder, byte[] input, String where) {
         try {
             decoder.accept(input);
             return true;
@@ -43,10 +53,6 @@ public final class Fuzzer {
             return false;
         } catch (RuntimeException | Error e) {
             throw new AssertionError(where, e);
-        } finally {
-            assertThat(THREADS.getCurrentThreadAllocatedBytes() - before)
-                    .as(where)
-                    .isLessThan(MAX_ALLOCATED_BYTES);
         }
     }
 

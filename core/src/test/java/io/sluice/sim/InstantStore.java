@@ -119,7 +119,10 @@ public final class InstantStore implements BlobStore {
 
     private static byte[] bytesOf(Body body) {
         try (InputStream in = body.open()) {
-            return in.readAllBytes();
+            byte[] bytes = in.readAllBytes();
+            if (Body.of(bytes).checksum() != body.checksum())
+                throw SimBucket.failure(BlobException.Kind.DAMAGED, "a body");
+            return bytes;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -158,7 +158,6 @@ public final class JobRun {
     }
 
     JobRecord write(JobRecord.@Nullable Ending ending) {
-        // A record that has expired would be tried for ever.
         requireLease();
         exchange(() -> {
             unsaved = false;

@@ -152,9 +152,10 @@ public final class JobService implements AutoCloseable {
     private JobRecord.Ending awaitEnding(JobRecord.Label label) {
         try {
             for (; !runners.isClosed(); sleepUnlessClosed()) {
-                JobRecord.Ending ending =
-                        store.record(label.id()).orElseThrow().value().ending();
-                if (ending != null) return ending;
+                // The controller stores an ending in the place of a record that is lost.
+                Optional<JobRecord.Ending> ending =
+                        store.record(label.id()).map(job -> job.value().ending());
+                if (ending.isPresent()) return ending.get();
             }
         } catch (CancellationException _) {
             // It was closed meanwhile.

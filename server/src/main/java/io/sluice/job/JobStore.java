@@ -89,7 +89,10 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
         replaced.requireStepTo(job.state());
         String key = RECORDS + job.label().id();
         byte[] bytes = job.encode();
-        return switch (ask(requests -> requests.write(key, bytes, condition))) {
+        Runnable ifAbsent = () -> {
+            if (condition instanceof BlobStore.Condition.Matches) throw missing(key);
+        };
+        return switch (ask(requests -> requests.write(key, bytes, condition, ifAbsent))) {
             case Requests.Outcome.Won won -> new Stored<>(job, won.etag());
             case Requests.Outcome.Lost lost -> Stored.of(key, lost.stored(), JobRecord::decode);
         };
@@ -131,6 +134,14 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
                 .or(() -> ask(requests -> requests.list(PARTS + id + "/")).isEmpty()
                         ? Optional.empty()
                         : Optional.of(record(id).orElseThrow(() -> missing(RECORDS + id))));
+    }
+
+    /** For a job with an entry and no record. No listing tells for sure that it has no parts, and a rebuild has none. */
+    static JobRecord withoutRecord(long id) {
+        return JobRecord.standIn(
+                id,
+                JobRecord.Ending.givenUp(
+                        missing(RECORDS + id).getMessage() + ", or its node ended before it began the job"));
     }
 
     private static CorruptDataException missing(String key) {

@@ -111,8 +111,7 @@ final class JobSupervisor {
     private boolean resumeOrClear(JobStore patient, long id) {
         try {
             // Its node may be only cut off, and must not store the record once the order and the entry have gone.
-            Stored<JobRecord> found = patient.requireRecord(id)
-                    .orElseGet(() -> patient.createRecord(JobRecord.neverBegun(id, System.currentTimeMillis())));
+            Stored<JobRecord> found = patient.requireRecord(id).orElseGet(() -> endWithoutRecord(patient, id));
             boolean hasEnded = found.value().ending() != null;
             if (!hasEnded) resume(patient, found);
             damagedReads.forget(id);
@@ -124,6 +123,14 @@ final class JobSupervisor {
             patient.end(id, JobRecord.Ending.givenUp(String.valueOf(e.getMessage())));
             return false;
         }
+    }
+
+    private Stored<JobRecord> endWithoutRecord(JobStore patient, long id) {
+        if (!registry.known().contains(id))
+            return patient.createRecord(JobRecord.neverBegun(id, System.currentTimeMillis()));
+        Stored<JobRecord> stored = patient.createRecord(JobStore.withoutRecord(id));
+        if (stored.value().reportsLoss()) onDamaged.accept(id);
+        return stored;
     }
 
     private boolean clear(JobStore patient, JobRecord.Label job) {
@@ -161,9 +168,10 @@ final class JobSupervisor {
     /** Deletes parts that a replaced runner stored late or that a listing had missed. */
     void sweepParts() {
         each(store.within(JobStore.WRITE_PATIENCE).withParts(), (patient, id) -> {
+            // A job whose record is lost still has its order, and its parts show that it had begun.
             boolean isOver = patient.record(id)
-                    .filter(job -> job.value().ending() == null)
-                    .isEmpty();
+                    .map(job -> job.value().ending() != null)
+                    .orElseGet(() -> !registry.known().contains(id) && !patient.hasOrder(id));
             if (isOver) patient.deleteWork(id, List.of());
             return isOver;
         });

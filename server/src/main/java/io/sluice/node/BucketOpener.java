@@ -9,8 +9,8 @@ import io.sluice.blob.RetryLimit;
 import io.sluice.catalog.BucketCatalog;
 import io.sluice.format.Keys;
 import io.sluice.probe.StartCheck;
+import io.sluice.roll.RollSigns;
 import io.sluice.runtime.Fibers;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -50,10 +50,18 @@ record BucketOpener(
             if (onDisk != null) throw notTheDisks(onDisk, "is empty");
 
             if (wanted != null) throw notTheWanted("is empty");
-            requireNoLostCatalog();
+            BlobException refusal = null;
+            try {
+                requireNoLostCatalog();
+            } catch (BlobException e) {
+                refusal = e;
+            }
 
-            // Nodes that race to create the catalog rely on the store's conditions.
+            // Nodes that race to create the catalog rely on the store's conditions. It also explains a refusal best.
             StartCheck.run(fibers, bucket, address);
+            if (refusal != null)
+                throw new IllegalStateException(
+                        "the blob store does not let this node see that the bucket is empty", refusal);
             Formats.learnOfLevel(Formats.highestLevel());
             return new BucketCatalog(fibers, bucket);
         }
@@ -67,37 +75,33 @@ record BucketOpener(
         StartCheck.run(fibers, bucket, address);
         // Rewriting the catalog raises the level, and the first controller brings the roll up to it.
         if (outdated) catalog.update(UnaryOperator.identity());
+        RollSigns.markOldKeys(fibers, bucket.requests(Priority.CATCH_UP, () -> true));
         return catalog;
     }
 
     /** A new cluster's cleanup would delete the definitions and snapshots of the old one. */
     private void requireNoLostCatalog() {
         Requests requests = bucket.requests(Priority.URGENT, () -> true).givingUp(RetryLimit.IF_REFUSED);
-        List<String> signs = new ArrayList<>();
-        try {
-            for (String prefix : List.of(Keys.DEFINITIONS, Keys.SNAPSHOTS, Keys.SHARDS)) {
-                List<String> keys = requests.list(prefix);
-                if (!keys.isEmpty()) signs.addAll(List.of(keys.getFirst(), keys.getLast()));
-            }
-        } catch (BlobException _) {
-            // The check of the store comes next, and says what it refuses.
-        }
-        // A listing may be out of date either way. Every cluster that has run has a roll, which needs none.
-        signs.addAll(Keys.ROLL);
-        for (String key : signs) {
-            // The catalog is read last, since another node may have begun meanwhile.
-            if (exists(requests, key) && !hasCatalog())
-                throw new IllegalStateException("the bucket has no catalog, but it has " + key
-                        + ". Put its catalog back, finish the copy-snapshot that was writing to it, or empty it.");
+        // A listing may be out of date either way. A cluster that has run has a roll, and a backup its mark, which need
+        // none.
+        RollSigns.anyKey(fibers, requests).ifPresent(this::requireCatalogBeside);
+        if (exists(requests, Keys.BACKUP_BEGUN)) requireCatalogBeside(Keys.BACKUP_BEGUN);
+        for (String prefix : List.of(Keys.DEFINITIONS, Keys.SNAPSHOTS, Keys.SHARDS)) {
+            List<String> keys = requests.list(prefix);
+            for (String key : keys.isEmpty() ? keys : List.of(keys.getFirst(), keys.getLast()))
+                if (exists(requests, key)) requireCatalogBeside(key);
         }
     }
 
+    /** The catalog is read last, since another node may have begun meanwhile. */
+    private void requireCatalogBeside(String key) {
+        if (!hasCatalog())
+            throw new IllegalStateException("the bucket has no catalog, but it has " + key
+                    + ". Put its catalog back, finish the copy-snapshot that was writing to it, or empty it.");
+    }
+
     private static boolean exists(Requests requests, String key) {
-        try {
-            return requests.getStart(key, 1) != null;
-        } catch (BlobException _) {
-            return false;
-        }
+        return requests.getStart(key, 1) != null;
     }
 
     private boolean hasCatalog() {

@@ -52,7 +52,7 @@ class KeptFormatsTest {
     @Test
     void everyObjectIsWrittenInAVersionThatEarlierReleasesRefuse() {
         for (Envelope kind : Envelope.values())
-            assertThat(kind.unwrap(kind.wrap(_ -> {})).format()).isEqualTo(6);
+            assertThat(kind.unwrap(kind.wrap(_ -> {})).format()).isEqualTo(7);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.binary.AtFeatureLevel;
 import io.sluice.sim.InstantStore;
 import io.sluice.write.Operations;
 import io.sluice.write.message.ShardRequest;
@@ -112,6 +113,13 @@ final class JobOptionsTest {
                 "'script':{'source':'ctx._index = params.to','params':{'to':'items-1'}}");
         assertThat(answer.at("/error/reason").asText()).contains("[items-1] is not an alias");
         assertThat(taken).noneMatch(SteppedRunner.Step::writesDocuments);
+    }
+
+    @Test
+    @AtFeatureLevel(2)
+    void requireAliasIsRefusedWhereAResumedScriptWouldForgetIt() throws Exception {
+        assertThatThrownBy(() -> answerTo("reindex", "require_alias=true", "'script':'ctx._index = ctx._id'"))
+                .hasMessageContaining("feature level 3 for [require_alias]");
     }
 
     /** The throttle makes it a stored job. */

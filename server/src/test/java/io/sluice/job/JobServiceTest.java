@@ -331,6 +331,27 @@ class JobServiceTest {
         assertThat(store.keys()).containsExactly("jobs/records/" + id);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRunningJobWhoseRecordIsLostEndsWithItsKeyWhateverTheListingsShow(boolean hasParts) {
+        CompletableFuture<Long> lost = new CompletableFuture<>();
+        JobService.Started job = start(first, (_, run) -> {
+            if (hasParts) run.putPart("part", new byte[1]);
+            store.remove("jobs/records/" + run.id());
+            second.supervisor().sweepParts();
+            lost.complete(
+                    store.keys().stream().filter(key -> key.startsWith("jobs/")).count());
+            store.freezeListings();
+            run.save(new JobRecord.Progress(new byte[1], Json.object(), 0, JobState.WORKING));
+            return Json.object();
+        });
+        long id = job.label().id();
+        assertThat(lost.join()).as("the order and the parts stay").isEqualTo(hasParts ? 2 : 1);
+        CompletableFuture<JobRecord.Ending> awaited = JobService.aside(job.ending());
+        superviseUntil(awaited::isDone);
+        assertThat(awaited.join().result().at("/error/reason").asText()).contains("jobs/records/" + id + " is missing");
+    }
+
     @Test
     void aJobThatANewerReleaseHasWrittenIsNotGivenUp() {
         long id = orphan();

@@ -1,19 +1,26 @@
 package io.sluice.node;
 
+import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.blob.BlobException;
 import io.sluice.blob.Bucket;
+import io.sluice.blob.StoreRequest.Verb;
 import io.sluice.format.Keys;
+import io.sluice.format.Roll.Vote;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.ThreadFibers;
 import io.sluice.sim.InstantStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No cluster is founded on a bucket that has lost its catalog, though the store's listings are out of date. */
 final class BucketOpenerTest {
@@ -27,12 +34,15 @@ final class BucketOpenerTest {
         store.keys().forEach(store::remove);
     }
 
-    private void assertRefusedFor(String key) throws IOException {
+    private void open() throws Exception {
         Fibers fibers = new ThreadFibers();
         var opener = new BucketOpener(
                 fibers, new Bucket(fibers, _ -> store, Bucket.PART_BYTES), "here", new ShardDisk(folder), null);
-        assertThatThrownBy(() -> fibers.supply(opener::open).join())
-                .hasMessageContaining("has no catalog, but it has " + key);
+        fibers.supply(opener::open).get(2, TimeUnit.MINUTES);
+    }
+
+    private void assertRefusedFor(String key) throws IOException {
+        assertThatThrownBy(this::open).hasMessageContaining("has no catalog, but it has " + key);
         assertThat(store.keys()).doesNotContain(Keys.CATALOG);
     }
 
@@ -49,5 +59,41 @@ final class BucketOpenerTest {
         store.freezeListings();
         store.remove(Keys.snapshot("a"));
         assertRefusedFor(Keys.snapshot("b"));
+    }
+
+    @Test
+    void ifItIsABackupThatNoNodeHasRunOn() throws IOException {
+        store.freezeListings();
+        store.set(Keys.BACKUP_BEGUN, new byte[1]);
+        assertRefusedFor(Keys.BACKUP_BEGUN);
+    }
+
+    @Test
+    void orIfOneIsRefused() {
+        store.set(Keys.snapshot("a"), new byte[1]);
+        store.fault =
+                (verb, key) -> verb == Verb.LIST && key.equals(Keys.SNAPSHOTS) ? BlobException.Kind.REFUSED : null;
+        assertThatThrownBy(this::open).hasMessageContaining("see that the bucket is empty");
+        assertThat(store.keys()).doesNotContain(Keys.CATALOG);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void anEmptyBucketGetsItsClusterWhileOneKeyOfTheRollFails(int failing) throws Exception {
+        store.fault = (_, key) -> key.equals(Keys.ROLL.get(failing)) ? BlobException.Kind.UNKNOWN : null;
+        open();
+        assertThat(store.keys()).contains(Keys.CATALOG);
+    }
+
+    @Test
+    void aStartMarksTheKeysOfTheRollThatAnEarlierReleaseCreated() throws Exception {
+        open();
+        List<String> old = Keys.ROLL.subList(1, 3);
+        old.forEach(key -> store.set(key, new Vote(7, 1, Vote.BLANK.accepted()).encode()));
+        open();
+        eventually(() -> assertThat(store.keys())
+                .filteredOn(key -> key.startsWith(Keys.BEGUN))
+                .containsExactlyInAnyOrderElementsOf(
+                        old.stream().map(Keys::rollKeyBegun).toList()));
     }
 }

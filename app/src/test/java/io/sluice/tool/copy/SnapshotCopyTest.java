@@ -32,6 +32,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +99,18 @@ final class SnapshotCopyTest {
             return null;
         };
         assertThatThrownBy(() -> copy(entry.name())).hasMessageContaining(key + " was deleted meanwhile");
+    }
+
+    @Test
+    void aBackupIsMarkedBeforeItsFirstObject() {
+        backup.keys().forEach(backup::remove);
+        List<String> written = new CopyOnWriteArrayList<>();
+        backup.fault = (verb, key) -> {
+            if (verb == StoreRequest.Verb.PUT) written.add(key);
+            return null;
+        };
+        assertThat(copy(entry.name()).copied()).isPositive();
+        assertThat(written).startsWith(Keys.BACKUP_BEGUN);
     }
 
     @Test

@@ -52,6 +52,7 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
                 .filter(parts -> present.contains(parts.key()))
                 .toList());
         requireReplaceable(unfit);
+        to.putWhole(Keys.BACKUP_BEGUN, BlobStore.Body.of(new byte[1]));
         List<NeededParts> lacking = wanted.values().stream()
                 .filter(parts -> !present.contains(parts.key()) || unfit.contains(parts.key()))
                 .toList();
@@ -121,6 +122,7 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
                     || key.startsWith(Keys.SNAPSHOTS)
                     || key.startsWith(Keys.PROBES)
                     || key.equals(Keys.CATALOG)
+                    || key.equals(Keys.BACKUP_BEGUN)
                     || Keys.ROLL.contains(key);
             if (!copied && !hadCluster && mayExist(key)) throw inUse("the object " + key);
         }

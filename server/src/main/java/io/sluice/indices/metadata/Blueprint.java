@@ -16,8 +16,17 @@ public record Blueprint(IndexSettings settings, ObjectNode mappings, ObjectNode 
 
     /** Other fields are not looked at. */
     public static Blueprint read(JsonNode body) {
+        return with(IndexSettings.parse(body.path("settings")), body);
+    }
+
+    /** Of a template in the catalog. */
+    static Blueprint stored(JsonNode body) {
+        return with(IndexSettings.stored(body.path("settings")), body);
+    }
+
+    private static Blueprint with(IndexSettings settings, JsonNode body) {
         return new Blueprint(
-                IndexSettings.parse(body.path("settings")),
+                settings,
                 IndexLifecycle.untyped(Bodies.anyObject(body.path("mappings"), "mappings")),
                 Bodies.anyObject(body.path("aliases"), "aliases"));
     }

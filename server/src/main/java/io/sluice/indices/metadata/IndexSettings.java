@@ -33,12 +33,18 @@ public record IndexSettings(SortedMap<String, JsonNode> values) {
 
     /** Reads any mix of nested and dotted names, and refuses unknown names and bad values. */
     public static IndexSettings parse(JsonNode tree) {
-        SortedMap<String, JsonNode> values = new TreeMap<>();
-        flatten("", Bodies.anyObject(tree, "settings"), values);
-        values.forEach((name, value) -> {
+        IndexSettings settings = stored(tree);
+        settings.values.forEach((name, value) -> {
             Setting setting = Setting.named(name);
             if (!value.isNull()) setting.check().accept(PREFIX + name, value);
         });
+        return settings;
+    }
+
+    /** Settings that passed the checks of the release that stored them, which may have been fewer. */
+    static IndexSettings stored(JsonNode tree) {
+        SortedMap<String, JsonNode> values = new TreeMap<>();
+        flatten("", Bodies.anyObject(tree, "settings"), values);
         return new IndexSettings(values);
     }
 
@@ -149,14 +155,15 @@ public record IndexSettings(SortedMap<String, JsonNode> values) {
                     "[index.number_of_routing_shards] must be a multiple of the " + shards + " shards");
         }
         int replicas = Integer.parseInt(valueOrDefault(Setting.REPLICAS));
-        long refreshMillis = TimeValues.parse(Setting.REFRESH, valueOrDefault(Setting.REFRESH))
+        long refreshMillis = TimeValues.parseStored(Setting.REFRESH, valueOrDefault(Setting.REFRESH))
                 .toMillis();
         ObjectNode rest = tree().remove(List.of(Setting.SHARDS, Setting.REPLICAS));
 
         if (index.settings().has(Edition.SETTING))
             rest.set(Edition.SETTING, index.settings().get(Edition.SETTING));
 
-        if (SnapshotTimetable.of(rest).kept() >= Snapshots.MAX_SNAPSHOTS)
+        SnapshotTimetable timetable = SnapshotTimetable.of(rest);
+        if (timetable.kept() >= Snapshots.MAX_SNAPSHOTS && !timetable.equals(SnapshotTimetable.of(index.settings())))
             throw SluiceException.illegalArgument(
                     "[index.snapshot.interval] and [index.snapshot.retention] would keep more than the "
                             + Snapshots.MAX_SNAPSHOTS + " snapshots that a bucket holds");

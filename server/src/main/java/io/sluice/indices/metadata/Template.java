@@ -111,7 +111,7 @@ public record Template(TemplateName key, ObjectNode body) {
 
     /** Without its components. */
     public Blueprint blueprint() {
-        return Blueprint.read(key.kind() == TemplateKind.LEGACY ? body : body.path("template"));
+        return Blueprint.stored(key.kind() == TemplateKind.LEGACY ? body : body.path("template"));
     }
 
     boolean appliesTo(String index) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.access.Grants;
 import io.sluice.access.IndexPrivilege;
+import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.StoredScripts;
@@ -122,7 +123,12 @@ final class OrderParser {
         if (!filter.enabled()) throw SluiceException.invalid("_source:false is not supported in this context");
         IndexExpression from = IndexExpression.of(indices).within(request.user().scope());
         requireHiddenFieldsSeen(from);
-        return order(Verb.REINDEX, body, from, query, batch, copy(dest, filter));
+        QueryOrder.Copy copy = copy(dest, filter);
+        QueryOrder order = order(Verb.REINDEX, body, from, query, batch, copy);
+        // A stored order has no room for it below that level, so a resumed job would let its script name any index.
+        if (copy.requiresAlias() && order.script() != null)
+            Formats.requireLevel(Formats.TAGGED_LEVEL, "[require_alias] beside a script");
+        return order;
     }
 
     /** A copy has the fields that its source hides from those who may only read it. */

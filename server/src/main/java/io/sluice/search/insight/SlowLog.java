@@ -75,7 +75,7 @@ public final class SlowLog {
 
     private static boolean passes(long nanos, String threshold) {
         try {
-            Duration limit = TimeValues.parse("threshold", threshold);
+            Duration limit = TimeValues.parseStored("threshold", threshold);
             return !limit.isNegative() && Duration.ofNanos(nanos).compareTo(limit) > 0;
         } catch (SluiceException _) {
             // Earlier releases stored any text here.

@@ -1,22 +1,27 @@
 package io.sluice.indices.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.binary.AtFeatureLevel;
 import io.sluice.binary.Formats;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.SnapshotTimetable;
 import io.sluice.json.Json;
 import io.sluice.mapping.AnalyzeRequest;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.analysis.Edition;
 import io.sluice.mapping.field.MappedField;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexSettingsTest {
     private static final String ANALYSIS = """
@@ -152,5 +157,32 @@ class IndexSettingsTest {
 
     private static ObjectNode json(String singleQuoted) {
         return (ObjectNode) Json.parse(singleQuoted.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"snapshot.retention", "snapshot.interval", "history.retention", "gc_deletes", "refresh_interval"
+            })
+    void monthsAreRefusedAndNotReadAsMinutes(String setting) {
+        assertThatThrownBy(() -> IndexSettings.parse(json("{'" + setting + "': '1M'}")))
+                .hasMessageContaining("index." + setting)
+                .hasMessageContaining("months");
+    }
+
+    @Test
+    void monthsThatAnEarlierReleaseStoredKeepThingsForMonthsAndSlowNothingDown() {
+        IndexMetadata index = Blueprint.stored(json("""
+                {'settings': {'snapshot': {'retention': '1M', 'interval': '1d'}, 'history.retention': '1M',
+                  'gc_deletes': '1M', 'refresh_interval': '1M'}}""")).newIndex("items", "uuid", 0);
+        long month = Duration.ofDays(31).toMillis();
+        assertThat(SnapshotTimetable.of(index.settings()).retentionMillis()).isEqualTo(month);
+        assertThat(index.retentionMillis()).isEqualTo(month);
+        assertThat(index.keepDeletes().toMillis()).isEqualTo(month);
+        assertThat(index.refreshMillis()).isEqualTo(60_000);
+
+        IndexMetadata often = ofAnEarlierRelease("{'snapshot': {'retention': '1M', 'interval': '2M'}}", "{}");
+        assertThat(SnapshotTimetable.of(
+                        updated(often, "{'number_of_replicas': 2}").settings()))
+                .isEqualTo(new SnapshotTimetable(120_000, month));
     }
 }
