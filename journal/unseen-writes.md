@@ -35,7 +35,7 @@ Writes are told apart by sequence number. Our first sketch went by the head's st
 |---|---|
 | An answer says that nothing is unpublished, and the copy has not fetched that checkpoint yet | The checkpoint is itself a write that the copy lacks. Otherwise a copy would serve a minute-old state as fresh just as a stall ends |
 | A free slot may have been deleted by cleanup | The head is read after it |
-| `refresh_interval` is -1, which a primary treats as 30 s | Never due. That user has not asked to see the write |
+| `refresh_interval` is -1, which a primary treats as 30 s | Never due, since that user has not asked to see the write. That [was wrong](bugs/write-never-due.md), and it is due after 30 s |
 | The interval is lowered | The moment at which a copy was last current never goes back, so old writes get their 10 s from the change |
 | It is raised | The writer reports the interval under which it took the write. Going by the shortest interval that the copy had seen would have refused for 19 s after each raise to -1 under load |
 | A copy opens with no writer to ask, and finds records | Nothing can date them without comparing clocks. It reports 10,000 days. We first chose 100 years, which no search could accept, since durations are capped at 73 |

@@ -124,6 +124,11 @@ final class PrimaryRole implements Takeover.Order {
         layouts.announce();
     }
 
+    void onCatalog() {
+        if (node.host().isDeleted(shard) || isOfPastEra()) onLayout();
+        if (primaryTerm != null) primaryTerm.onCatalog();
+    }
+
     /** Its index has begun to follow or to lead since it won its term, which it then replaces without an order. */
     boolean isOfPastEra() {
         return wonTerm > 0 && wonTerm < firstTerm();

@@ -171,9 +171,7 @@ public final class Replication {
     /** The catalog has changed, and an index may be gone, have begun an era or have another refresh interval. */
     public void onCatalog() {
         follower.onCatalog();
-        roles.forEach((shard, role) -> {
-            if (node.host().isDeleted(shard) || role.isOfPastEra()) role.onLayout();
-        });
+        roles.values().forEach(PrimaryRole::onCatalog);
     }
 
     private void followLayout() {

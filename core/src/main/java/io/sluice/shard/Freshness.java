@@ -15,15 +15,17 @@ public interface Freshness {
     /** The age of a copy that may lack a write, and cannot tell since when. A search can ask for a longer one. */
     long UNKNOWN_AGE_MILLIS = Duration.ofDays(10_000).toMillis();
 
-    /** A refresh interval under which not even a write of unknown age is due. */
-    long NEVER_DUE_MILLIS = 2 * UNKNOWN_AGE_MILLIS;
+    /** However rarely an index refreshes, a takeover should not have more log than this to read. */
+    long LONGEST_REFRESH_MILLIS = 30_000;
 
     /** The time since that instant, by whichever clock shows more. It never shrinks from call to call. */
     long ageMillis();
 
     /** How long after its acknowledgment a write is due, given {@link ShardHost#refreshIntervalMillis}. */
     static long dueAfterMillis(long refreshIntervalMillis) {
-        return refreshIntervalMillis <= 0 ? NEVER_DUE_MILLIS : Math.min(refreshIntervalMillis, NEVER_DUE_MILLIS);
+        return refreshIntervalMillis <= 0
+                ? LONGEST_REFRESH_MILLIS
+                : Math.min(refreshIntervalMillis, LONGEST_REFRESH_MILLIS);
     }
 
     /** Whether that age is {@link #UNKNOWN_AGE_MILLIS}, give or take a refresh interval. */

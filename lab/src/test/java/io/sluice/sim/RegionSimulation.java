@@ -59,7 +59,7 @@ final class RegionSimulation implements AutoCloseable {
                 "east", world, threads, one, other, directory, world.random().nextInt(2, 4));
         west = new SimRegion(
                 "west", world, threads, other, one, directory, world.random().nextInt(2, 4));
-        history = new RegionHistory(world, refreshMillis < 0 ? Freshness.NEVER_DUE_MILLIS : refreshMillis);
+        history = new RegionHistory(world, refreshMillis < 0 ? 30_000 : refreshMillis);
         shards = world.random().nextInt(1, 3);
         await(
                 "the start",

@@ -1,6 +1,7 @@
 package io.sluice.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
@@ -138,16 +139,45 @@ final class OverdueWritesTest {
         assertThat(write).isNotDone();
     }
 
-    @Test
-    void aLongIntervalFallsDueAtItsOwnEnd() {
-        setRefreshMillis(RARE, 120_000);
+    @ParameterizedTest
+    @ValueSource(longs = {30_000, 120_000, -1})
+    void aLongIntervalActsAsThirtySecondsForCopiesAndPrimaryAlike(long interval) {
+        setRefreshMillis(RARE, interval);
         failUploads(writer);
         write(RARE);
-        long dueAt = world.now() + 120_000;
+        long dueAt = world.now() + 30_000;
 
         assertAnswerUntil(dueAt + 9_000, SHARDS);
+        assertThat(primaryRefuses(RARE)).isFalse();
         world.runFor(1_001);
         assertThat(serves(replica, RARE)).isFalse();
+        assertThat(primaryRefuses(RARE)).isTrue();
+    }
+
+    @Test
+    void aWriteUnderAShortIntervalIsDueBeforeEarlierOnesUnderALongOne() {
+        failUploads(writer);
+        write(RARE);
+        writer.setRefreshMillis(RARE, 1_000);
+        write(RARE);
+        writer.setRefreshMillis(RARE, -1);
+        world.runFor(11_001);
+
+        assertThat(primaryRefuses(RARE)).isTrue();
+    }
+
+    @Test
+    void anIntervalThatIsLowForAMomentMakesNoHealthyPrimaryRefuse() {
+        write(RARE);
+        setRefreshMillis(RARE, 1_000);
+        world.runFor(1);
+        setRefreshMillis(RARE, -1);
+
+        assertThat(world.runUntil(() -> primaryRefuses(RARE), 50_000)).isFalse();
+    }
+
+    private boolean primaryRefuses(ShardId shard) {
+        return catchThrowable(writer.run().primaries.get(shard).link()::requirePublishing) != null;
     }
 
     @Test
@@ -240,6 +270,20 @@ final class OverdueWritesTest {
         assertAnswerUntil(world.now() + 50_000, SHARDS);
     }
 
+    /** A known issue. So it is in a second region, which can ask its leader's writers nothing. */
+    @Test
+    void aCopyThatStartsOutOfTheWritersReachRefusesUntilItsNextRefresh() {
+        network.refuseAction(ASKING);
+        network.refuseAction("sim.hasten");
+        world.runFor(3_000);
+        write(RARE);
+        restart(replica);
+        world.runFor(10_000);
+
+        assertThat(serves(replica, RARE)).isFalse();
+        assertThat(world.runUntil(() -> !refuses(replica, RARE), 20_000)).isTrue();
+    }
+
     @Test
     void loweringTheIntervalMakesEarlierWritesDue() {
         failUploads(writer);
@@ -248,7 +292,9 @@ final class OverdueWritesTest {
         setRefreshMillis(RARE, 1_000);
 
         assertAnswerUntil(world.now() + 6_000, SHARDS);
+        assertThat(primaryRefuses(RARE)).isFalse();
         world.runFor(5_000);
+        assertThat(primaryRefuses(RARE)).isTrue();
         nodes.forEach(node -> assertThat(serves(node, RARE)).isFalse());
     }
 

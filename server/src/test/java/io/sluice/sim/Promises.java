@@ -158,8 +158,8 @@ final class Promises implements SimBucket.Observer {
                 latest.id.term() == term || latest.operations.get(operation),
                 () -> "P1: operation " + operation + " is acknowledged after " + latest.id + " left it out");
         history.acknowledged.set(operation);
-        if (refreshMillis >= 0)
-            history.dueWrites.add(new ShardHistory.DueWrite(operation, world.now() + refreshMillis));
+        long dueAfter = refreshMillis < 0 ? 30_000 : Math.min(refreshMillis, 30_000);
+        history.dueWrites.add(new ShardHistory.DueWrite(operation, world.now() + dueAfter));
         history.acknowledgedInTerm.computeIfAbsent(term, _ -> new BitSet()).set(operation);
     }
 

@@ -34,7 +34,8 @@ final class AcknowledgedWrites {
 
     Acknowledged.Shard report(Manifest published) {
         if (unpublished.isEmpty())
-            return new Acknowledged.Shard(published.shard(), published.id(), -1, 0, Freshness.NEVER_DUE_MILLIS, null);
+            return new Acknowledged.Shard(
+                    published.shard(), published.id(), -1, 0, Freshness.LONGEST_REFRESH_MILLIS, null);
         return new Acknowledged.Shard(
                 published.shard(),
                 published.id(),

@@ -41,9 +41,6 @@ import org.jspecify.annotations.Nullable;
  * then publishes at each refresh until the shard is released, it fails, or the writer ends.
  */
 public final class PrimaryTerm {
-    /** However rarely an index refreshes, a takeover should not have more log than this to read. */
-    private static final long LONGEST_UNPUBLISHED_MILLIS = 30_000;
-
     private static final long CHORES_EVERY_MILLIS = 1_000;
 
     /** Each head names all shards, so thousands that go quiet one after another share theirs. */
@@ -284,7 +281,7 @@ public final class PrimaryTerm {
 
     private long nextRefreshAt() {
         long interval = preparation.shorten(Math.min(refreshMillis(), promisedMillis.get()));
-        if (interval == LONGEST_UNPUBLISHED_MILLIS) return capturedAt + interval;
+        if (interval == Freshness.LONGEST_REFRESH_MILLIS) return capturedAt + interval;
         return writer.nextRefreshAfter(this, capturedAt, interval);
     }
 
@@ -296,13 +293,12 @@ public final class PrimaryTerm {
     /** Adds a record to the log, to be published within the refresh interval of this moment. Any thread may call it. */
     CompletableFuture<Void> append(byte[] record, long maxSeqNo) {
         long interval = refreshMillis();
-        long dueAfter = Freshness.dueAfterMillis(node.host().refreshIntervalMillis(shard));
         boolean early = !begun.isDone();
         boolean mayHold =
-                !early && dueAfter <= LONGEST_AWAITED_REFRESH_MILLIS && node.now() - startedAt > BACKLOG_MILLIS;
+                !early && interval <= LONGEST_AWAITED_REFRESH_MILLIS && node.now() - startedAt > BACKLOG_MILLIS;
         CompletableFuture<Void> released = new CompletableFuture<>();
         Runnable acknowledge = () -> {
-            acknowledged.onAcknowledged(maxSeqNo, Moment.now(node.fibers()), dueAfter);
+            acknowledged.onAcknowledged(maxSeqNo, Moment.now(node.fibers()), interval);
             released.complete(null);
         };
         CompletableFuture<Void> stored = history.recent()
@@ -361,8 +357,15 @@ public final class PrimaryTerm {
     }
 
     private long refreshMillis() {
-        long interval = node.host().refreshIntervalMillis(shard);
-        return interval <= 0 ? LONGEST_UNPUBLISHED_MILLIS : Math.min(interval, LONGEST_UNPUBLISHED_MILLIS);
+        return Freshness.dueAfterMillis(node.host().refreshIntervalMillis(shard));
+    }
+
+    /** A lowered interval also binds the writes that are waiting, as it does for the copies that lack them. */
+    public void onCatalog() {
+        if (!unpublished.exist()) return;
+        long interval = refreshMillis();
+        unpublished.onInterval(interval, node.now());
+        promisedMillis.accumulateAndGet(interval, Math::min);
     }
 
     private void publishChanges(Primary primary) {

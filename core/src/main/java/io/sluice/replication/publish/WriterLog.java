@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,8 +72,12 @@ final class WriterLog {
     /** A read of the head that fails for this long holds up no stored slot any more: the head is written instead. */
     private static final long READ_PATIENCE_MILLIS = 500;
 
-    /** Where a shard's unpublished records begin, and by when the first of them should be published. */
-    record Mark(long slot, long bytesBefore, long dueAt) {}
+    /** Where and when a shard's unpublished records begin, and when the first of them to fall due does so. */
+    record Mark(long slot, long bytesBefore, long madeAt, long dueAt) {
+        Mark dueBy(long at) {
+            return at < dueAt ? new Mark(slot, bytesBefore, madeAt, at) : this;
+        }
+    }
 
     /** Why a slot is cut when it is. */
     private enum Cue {
@@ -155,7 +160,12 @@ final class WriterLog {
         if (!ended) {
             if (length.hasRoom()) lastHadRoomAt = node.now();
             if (open.bytes > 0 && open.bytes + payload.length > length.fullSlotBytes()) closeSlot();
-            marks.putIfAbsent(item.shard(), new Mark(open.number, length.appendedBytes(), dueAt));
+            Mark mark = marks.get(item.shard());
+            marks.put(
+                    item.shard(),
+                    mark == null
+                            ? new Mark(open.number, length.appendedBytes(), node.now(), dueAt)
+                            : mark.dueBy(dueAt));
             open.items.add(item);
             open.onConfirmed.add(onConfirmed);
             open.bytes += payload.length;
@@ -233,6 +243,10 @@ final class WriterLog {
     /** The start of the shard's records since {@link #takeMark}, or null if it has none. */
     synchronized @Nullable Mark mark(ShardId shard) {
         return marks.get(shard);
+    }
+
+    synchronized void changeMark(ShardId shard, UnaryOperator<Mark> change) {
+        marks.computeIfPresent(shard, (_, mark) -> change.apply(mark));
     }
 
     synchronized @Nullable Mark takeMark(ShardId shard) {

@@ -152,7 +152,7 @@ final class Dispatcher {
     /** An old primary knows as little of a moved alias as this node may, so only the token can tell. */
     CompletableFuture<Token> getAfter(
             @Nullable Token presented, List<GetRequest> gets, boolean refreshFirst, MemoryClaim memory) {
-        return resolver.covering(presented).thenCompose(_ -> get(gets, refreshFirst, memory));
+        return resolver.covering(presented).thenCompose(_ -> get(presented, gets, refreshFirst, memory));
     }
 
     CompletableFuture<Token> getFromCopies(
@@ -163,18 +163,22 @@ final class Dispatcher {
                 .thenCompose(_ -> get(
                         gets,
                         name -> reading.lookUp(names, name),
-                        refreshFirst ? items -> afterRefresh(items, reading::read) : reading::read,
+                        refreshFirst ? after(router::refreshShardsOf, reading::read) : reading::read,
                         MAX_REDIRECTS));
     }
 
     CompletableFuture<Token> get(List<GetRequest> gets, boolean refreshFirst, MemoryClaim memory) {
+        return get(null, gets, refreshFirst, memory);
+    }
+
+    private CompletableFuture<Token> get(
+            @Nullable Token presented, List<GetRequest> gets, boolean refreshFirst, MemoryClaim memory) {
         Function<List<Item>, CompletableFuture<WriteRouter.Results>> read =
                 items -> router.execute(items, Refresh.NO, HoldLimit.forReads(), memory);
-        return get(
-                gets,
-                resolver.forOneRequest()::single,
-                refreshFirst ? items -> afterRefresh(items, read) : read,
-                MAX_REDIRECTS);
+        if (refreshFirst) read = after(router::refreshShardsOf, read);
+        else if (presented != null && !gets.getFirst().isRealtime())
+            read = after(items -> router.awaitVisible(items, presented), read);
+        return get(gets, resolver.forOneRequest()::single, read, MAX_REDIRECTS);
     }
 
     /** A get whose index is deleted under it looks its name up again, since an alias may lead to another by now. */
@@ -200,9 +204,10 @@ final class Dispatcher {
     }
 
     /** A refresh that loses an index says nothing of the others, so every item then counts as misdirected. */
-    private CompletableFuture<WriteRouter.Results> afterRefresh(
-            List<Item> items, Function<List<Item>, CompletableFuture<WriteRouter.Results>> read) {
-        return router.refreshShardsOf(items)
+    private static Function<List<Item>, CompletableFuture<WriteRouter.Results>> after(
+            Function<List<Item>, CompletableFuture<Void>> refresh,
+            Function<List<Item>, CompletableFuture<WriteRouter.Results>> read) {
+        return items -> refresh.apply(items)
                 .thenCompose(_ -> read.apply(items))
                 .exceptionallyCompose(failure -> DeletedIndexRetry.lostAnIndex(failure)
                         ? CompletableFuture.completedFuture(new WriteRouter.Results(

@@ -22,6 +22,7 @@ import io.sluice.write.message.ShardRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What a primary answers besides writes. None of it changes a document, so it needs no lock. Only {@link #read} needs a turn. */
 record PrimaryRequests(
@@ -38,13 +39,14 @@ record PrimaryRequests(
 
     CompletableFuture<ShardReply> read(List<Operation> operations, MemoryClaim memory) throws IOException {
         if (!primary.isActive()) return CompletableFuture.completedFuture(new ShardReply.NotHere());
+        ShardView current;
         try {
-            if (operations.stream().anyMatch(Reads::needsCheckpoint)) link.requirePublishing();
+            current = operations.stream().anyMatch(Reads::needsCheckpoint) ? acquireCurrent(-1) : null;
         } catch (SluiceException stalled) {
             return primary.refuseUnlessDeposed(stalled);
         }
         List<Outcome> outcomes;
-        try (ShardView published = storage.acquire()) {
+        try (ShardView published = current) {
             outcomes = Reads.get(operations, documents, primary.markers(), published, memory);
         } catch (IOException | RuntimeException e) {
             writer.failIfDamaged(e);
@@ -53,6 +55,20 @@ record PrimaryRequests(
         if (outcomes == null) return CompletableFuture.completedFuture(new ShardReply.NotHere());
         counts.addGets(operations.size());
         return primary.after(link.confirm(), outcomes);
+    }
+
+    /**
+     * The only way to read documents from the last checkpoint. It has that operation, and lacks no write that is overdue. Throws a 429
+     * if such a write is unpublished, and gives null while this node's own copy has yet to open what has been published.
+     */
+    private @Nullable ShardView acquireCurrent(long leastSeqNo) {
+        // In this order, each overdue write is noticed by the one or by the other.
+        link.requirePublishing();
+        long needed = Math.max(leastSeqNo, primary.writeTimes().lastOverdueAt(primary.now()));
+        ShardView published = storage.acquire();
+        if (published == null || (primary.isActive() && published.maxSeqNo() >= needed)) return published;
+        published.close();
+        return null;
     }
 
     /** Blocks while it searches. However long a query was held up, it chooses only what was published when its request began. */
@@ -76,18 +92,15 @@ record PrimaryRequests(
     private CompletableFuture<ShardReply> choose(
             int shard, PublishedMatches matches, Schema schema, long begunMillis, MemoryClaim memory)
             throws IOException {
-        link.requirePublishing();
-        ShardView published = storage.acquire();
+        if (!primary.isActive()) return CompletableFuture.completedFuture(new ShardReply.NotHere());
+        // A replica may have opened that checkpoint before this node knows that it is published.
+        ShardView published = acquireCurrent(primary.writeTimes().lastPublishedAt(begunMillis));
         if (published == null) return CompletableFuture.completedFuture(new ShardReply.NotHere());
         boolean evenIfNewer = matches.whole() instanceof PublishedMatches.OfQuery query && !query.forDeletion();
         MatchChooser.Picked picked = null;
         try {
-            long lastSeqNo = primary.writeTimes().lastPublishedAt(begunMillis);
-            // A replica may have opened that checkpoint before this node knows that it is published.
-            if (!primary.isActive() || published.maxSeqNo() < lastSeqNo)
-                return CompletableFuture.completedFuture(new ShardReply.NotHere());
-            MatchChooser.Picked found = new MatchChooser(
-                            published.reader(), mappings::latestNames, evenIfNewer ? Long.MAX_VALUE : lastSeqNo, memory)
+            long lastSeqNo = evenIfNewer ? Long.MAX_VALUE : primary.writeTimes().lastDeletableAt(begunMillis);
+            MatchChooser.Picked found = new MatchChooser(published.reader(), mappings::latestNames, lastSeqNo, memory)
                     .choose(matches, schema);
             if (isCopy(shard, found.oldestSparedSeqNo())) throw LastCopies.cameAfterTheRequest();
             picked = found;

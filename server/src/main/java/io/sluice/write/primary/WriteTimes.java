@@ -3,6 +3,7 @@ package io.sluice.write.primary;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.runtime.SafetyTimes;
+import io.sluice.shard.Freshness;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -14,8 +15,16 @@ final class WriteTimes {
     /**
      * Its writes were made no later, and it was published no earlier, than these times. The first is by the monotonic clock, which never makes
      * an age too large. The second is by the {@link SendTimeClock}, which never makes one too small.
+     *
+     * @param firstWriteMillis when the first write was made that the checkpoint before it lacks, or {@link #LONG_AGO} if it is inherited
      */
-    private record Checkpoint(long lastSeqNo, long lastWriteMillis, long publishedMillis) {}
+    private record Checkpoint(long lastSeqNo, long lastWriteMillis, long publishedMillis, long firstWriteMillis) {
+        Checkpoint(long lastSeqNo, long lastWriteMillis, long publishedMillis) {
+            this(lastSeqNo, lastWriteMillis, publishedMillis, LONG_AGO);
+        }
+    }
+
+    private static final long LONG_AGO = Long.MIN_VALUE;
 
     /** A checkpoint as it is told to another node, whose clock has nothing in common with this one's. */
     record Ages(long lastSeqNo, long lastWriteMillis, long publishedMillis) {
@@ -40,6 +49,7 @@ final class WriteTimes {
     private final LongSupplier aheadMillis;
     private final long aheadAtFirstMillis;
     private long lastWriteMillis;
+    private long firstUncapturedMillis = LONG_AGO;
     private Checkpoint captured;
 
     /**
@@ -97,17 +107,20 @@ final class WriteTimes {
 
     synchronized void onWrite(long nowMillis) {
         lastWriteMillis = nowMillis;
+        firstUncapturedMillis = Math.min(firstUncapturedMillis, nowMillis);
     }
 
     synchronized void onCaptured(long lastSeqNo) {
-        captured = new Checkpoint(lastSeqNo, lastWriteMillis, Long.MAX_VALUE);
+        captured = new Checkpoint(lastSeqNo, lastWriteMillis, Long.MAX_VALUE, firstUncapturedMillis);
+        firstUncapturedMillis = Long.MAX_VALUE;
     }
 
     /** A copy may serve the last capture from now on, long before this primary hears that it is published. */
     synchronized void onPublishing(long nowMillis) {
         if (!published.isEmpty() && captured.lastSeqNo() <= published.getLast().lastSeqNo()) return;
         long postmark = postmarkOf(nowMillis);
-        published.add(new Checkpoint(captured.lastSeqNo(), captured.lastWriteMillis(), postmark));
+        published.add(new Checkpoint(
+                captured.lastSeqNo(), captured.lastWriteMillis(), postmark, captured.firstWriteMillis()));
         Checkpoint oldest = published.removeFirst();
         while (!published.isEmpty() && postmark - published.getFirst().publishedMillis() > SafetyTimes.WRITE_TIMES_KEPT)
             oldest = published.removeFirst();
@@ -122,6 +135,35 @@ final class WriteTimes {
                 .findFirst()
                 .orElse(published.getFirst())
                 .lastSeqNo();
+    }
+
+    /**
+     * A reader at that time needs so many of the writes that have since been published, or it may lack one that was overdue. It allows
+     * for no refresh interval, since that may have been any.
+     */
+    synchronized long lastOverdueAt(long millis) {
+        long previousWrite = LONG_AGO;
+        long last = -1;
+        for (Checkpoint checkpoint : published) {
+            if (Math.max(previousWrite, checkpoint.firstWriteMillis()) >= millis - Freshness.LIMIT_MILLIS) break;
+            last = checkpoint.lastSeqNo();
+            previousWrite = checkpoint.lastWriteMillis();
+        }
+        return last;
+    }
+
+    /**
+     * The last write that a deletion which began at that time may take. That is the last one published, unless its checkpoint was
+     * overdue. The deletion has then waited, and takes all that was written before it.
+     */
+    synchronized long lastDeletableAt(long millis) {
+        long last = lastPublishedAt(millis);
+        long overdue = lastOverdueAt(millis);
+        if (overdue <= last) return last;
+        return published.stream()
+                .filter(checkpoint -> checkpoint.lastWriteMillis() <= millis)
+                .mapToLong(Checkpoint::lastSeqNo)
+                .reduce(overdue, Math::max);
     }
 
     /** The operation is no younger than this time. */

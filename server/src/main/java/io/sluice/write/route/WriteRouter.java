@@ -14,6 +14,7 @@ import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Moment;
 import io.sluice.runtime.SafetyTimes;
 import io.sluice.runtime.Scheduler;
+import io.sluice.shard.Freshness;
 import io.sluice.transport.Transport;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
@@ -236,6 +237,21 @@ public final class WriteRouter implements AutoCloseable {
         Map<ShardId, String> names = new LinkedHashMap<>();
         items.forEach(item -> names.put(item.shard(), item.index().name()));
         return Delivery.all(ask(names, new ShardRequest.Refresh(), MAX_WAIT));
+    }
+
+    /** Completes once every copy of the items' shards that may serve has the token's writes. A refresh that is far off is brought forward. */
+    public CompletableFuture<Void> awaitVisible(List<Item> items, Token token) {
+        Map<ShardId, IndexMetadata> indices = new LinkedHashMap<>();
+        items.forEach(item -> indices.put(item.shard(), item.index()));
+        List<Delivery> deliveries = new ArrayList<>();
+        indices.forEach((shard, index) -> {
+            long seqNo = index.seqNoIn(token, shard.number());
+            boolean isFarOff = Freshness.dueAfterMillis(index.refreshMillis()) > MAX_HASTENING_WAIT.toMillis();
+            if (seqNo >= 0)
+                deliveries.addAll(
+                        ask(Map.of(shard, index.name()), new ShardRequest.AwaitVisible(seqNo, isFarOff), MAX_WAIT));
+        });
+        return Delivery.all(deliveries);
     }
 
     /**

@@ -37,6 +37,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -118,6 +119,31 @@ class DispatcherTest {
                 .isEqualTo(429);
     }
 
+    @Test
+    void aPrimaryIsAskedForItsLastRefreshOnlyOnceThatHasTheTokensWrite() {
+        FakeCatalog catalog = new FakeCatalog(1, "{}");
+        CompletableFuture<ShardReply> visible = new CompletableFuture<>();
+        GetRequest get = new GetRequest(
+                new RestRequest("GET", Map.of("index", "items", "id", "1", "realtime", "false"), new byte[0]));
+        try (WriteRouter router = routerTo(
+                catalog,
+                request -> request.equals(new ShardRequest.AwaitVisible(7, false))
+                        ? visible
+                        : CompletableFuture.completedFuture(new ShardReply.Done(List.of(new Outcome.Missing()), 7)))) {
+            CompletableFuture<Token> answer = new Dispatcher(
+                            router, new IndexResolver(catalog), null, new Schemas(catalog))
+                    .getAfter(
+                            Token.of(Map.of(catalog.index().shard(0), 7L)),
+                            List.of(get),
+                            false,
+                            MemoryClaim.uncounted());
+            assertThat(answer).isNotDone();
+            visible.complete(new ShardReply.Done(List.of(), 7));
+            answer.join();
+        }
+        assertThat(get.outcome).isEqualTo(new Outcome.Missing());
+    }
+
     private static List<WriteRequest> bulk(String lines) {
         return BulkParser.parse(Operations.json(lines), verb -> new WriteRequest(verb, MemoryClaim.uncounted()));
     }
@@ -135,17 +161,23 @@ class DispatcherTest {
 
     private WriteRouter routerToSavingPrimary(FakeCatalog catalog) {
         Outcome saved = new Outcome.Written(Outcome.Result.DELETED, new Revision(1, 1, 1), null);
+        return routerTo(
+                catalog,
+                request -> CompletableFuture.completedFuture(new ShardReply.Done(
+                        Collections.nCopies(
+                                ((ShardRequest.Writes) request).operations().size(), saved),
+                        1)));
+    }
+
+    private WriteRouter routerTo(FakeCatalog catalog, Function<ShardRequest, CompletableFuture<ShardReply>> answers) {
         Transport primary = (Transport) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Transport.class}, (_, _, arguments) -> {
-                    List<ShardReply> replies = new Decoder((byte[]) arguments[2])
-                            .list(WriteEnvelope::readFrom).stream()
-                                    .map(envelope -> ((ShardRequest.Writes) envelope.request())
-                                            .operations()
-                                            .size())
-                                    .<ShardReply>map(count -> new ShardReply.Done(Collections.nCopies(count, saved), 1))
-                                    .toList();
-                    return CompletableFuture.completedFuture(new Encoder()
-                            .list(replies, ShardReply::writeTo)
+                    List<WriteEnvelope> call = new Decoder((byte[]) arguments[2]).list(WriteEnvelope::readFrom);
+                    CompletableFuture<List<ShardReply>> replies = call.isEmpty()
+                            ? CompletableFuture.completedFuture(List.of())
+                            : answers.apply(call.getFirst().request()).thenApply(List::of);
+                    return replies.thenApply(all -> new Encoder()
+                            .list(all, ShardReply::writeTo)
                             .fixedLong(0)
                             .toBytes());
                 });

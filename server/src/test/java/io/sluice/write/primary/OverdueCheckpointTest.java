@@ -4,6 +4,7 @@ import static io.sluice.write.Operations.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.memory.MemoryClaim;
+import io.sluice.shard.Primary;
 import io.sluice.write.Operation;
 import io.sluice.write.PublishedMatches;
 import io.sluice.write.WriteCondition;
@@ -46,6 +47,39 @@ class OverdueCheckpointTest {
     }
 
     @Test
+    void nothingReadsTheOldCheckpointWhileThisNodeHasYetToOpenTheNew() throws IOException {
+        rig.pass(15_000);
+        long begun = rig.nowMillis;
+        rig.pass(5_000);
+        Primary.Capture capture = rig.primary.capture();
+        rig.primary.onPublishing();
+        rig.link.cannotPublish = false;
+
+        assertThat(List.of(find(false, begun), find(true, begun), get(false))).containsOnly(new ShardReply.NotHere());
+        capture.release().run();
+    }
+
+    @Test
+    void aDeletionThatHasWaitedTakesAllThatWasWrittenBeforeItAndNothingLater() throws IOException {
+        rig.pass(9_000);
+        Primary.Capture stuck = rig.primary.capture();
+        rig.write(index("desk", "{'n':2}"));
+        rig.pass(6_000);
+        long begun = rig.nowMillis;
+        rig.pass(5_000);
+        rig.primary.onPublishing();
+        stuck.release().run();
+        rig.publish();
+        rig.link.cannotPublish = false;
+        rig.write(index("later", "{'n':2}"));
+        rig.publish();
+
+        ShardReply.Chosen chosen = (ShardReply.Chosen) find(true, begun);
+        assertThat(chosen.matches().toArray()).containsExactly(1, 2);
+        assertThat(chosen.isOlderThan(5_000)).isTrue();
+    }
+
+    @Test
     void onlyARealtimeGetIsAnswered() {
         assertThat(get(false)).isEqualTo(REFUSED);
         assertThat(get(true)).isInstanceOf(ShardReply.Done.class);
@@ -58,10 +92,15 @@ class OverdueCheckpointTest {
     }
 
     private ShardReply find() throws IOException {
-        var newest = new PublishedMatches.OfQuery("{\"term\":{\"n\":2}}", null, 0);
+        return find(true, Long.MAX_VALUE);
+    }
+
+    private ShardReply find(boolean forDeletion, long begunMillis) throws IOException {
+        var newest = new PublishedMatches.OfQuery(
+                new PublishedMatches.Paging(0, 10), "{\"term\":{\"n\":2}}", null, 0, forDeletion);
         return rig.primary
                 .requests()
-                .find(0, new ShardRequest.Find(1, newest), Long.MAX_VALUE, MemoryClaim.uncounted())
+                .find(0, new ShardRequest.Find(1, newest), begunMillis, MemoryClaim.uncounted())
                 .join();
     }
 

@@ -37,6 +37,16 @@ class WriteTimesTest {
     }
 
     @Test
+    void aDeletionSparesWhatAPredecessorLeftUnpublishedOnlyIfThatCannotHaveBeenOverdue() {
+        WriteTimes times = new WriteTimes(20_000, () -> 0);
+        times.inherit(predecessor(), 400, 400);
+        times.onTakenOver(12, 20_000);
+
+        assertThat(times.lastDeletableAt(9_000)).isEqualTo(9);
+        assertThat(times.lastDeletableAt(15_000)).isEqualTo(12);
+    }
+
+    @Test
     void aNumberThatIsGivenAgainDoesNotKeepTheDateOfALostWrite() {
         WriteTimes times = new WriteTimes(400, () -> 0);
         times.inherit(predecessor(), 400, 400);
