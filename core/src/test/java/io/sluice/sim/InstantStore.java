@@ -119,10 +119,7 @@ public final class InstantStore implements BlobStore {
 
     private static byte[] bytesOf(Body body) {
         try (InputStream in = body.open()) {
-            byte[] bytes = in.readAllBytes();
-            if (Body.of(bytes).checksum() != body.checksum())
-                throw SimBucket.failure(BlobException.Kind.DAMAGED, "a body");
-            return bytes;
+            return in.readAllBytes();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 record BucketOpener(
         Fibers fibers,
         Bucket bucket,
-        String address,
+        Runnable checkStore,
         ShardDisk disk,
         @Nullable String wanted) {
     static final String WAITING =
@@ -32,6 +32,10 @@ record BucketOpener(
     private static final long OUTAGE_MILLIS = 5_000;
 
     private static final long LOOK_EVERY_MILLIS = 250;
+
+    BucketOpener(Fibers fibers, Bucket bucket, String address, ShardDisk disk, @Nullable String wanted) {
+        this(fibers, bucket, () -> StartCheck.run(fibers, bucket, address), disk, wanted);
+    }
 
     /** Waits until the opening has ended, or the store has kept failing it. */
     boolean meetsOutage(CompletableFuture<?> opening) {
@@ -58,7 +62,7 @@ record BucketOpener(
             }
 
             // Nodes that race to create the catalog rely on the store's conditions. It also explains a refusal best.
-            StartCheck.run(fibers, bucket, address);
+            checkStore.run();
             if (refusal != null)
                 throw new IllegalStateException(
                         "the blob store does not let this node see that the bucket is empty", refusal);
@@ -72,7 +76,7 @@ record BucketOpener(
         if (wanted != null && !wanted.equals(inBucket)) throw notTheWanted("holds cluster " + inBucket);
         boolean outdated = catalog.format() < Formats.OLDEST_WRITTEN;
         if (outdated) new OldClusterCheck(fibers, bucket).pass();
-        StartCheck.run(fibers, bucket, address);
+        checkStore.run();
         // Rewriting the catalog raises the level, and the first controller brings the roll up to it.
         if (outdated) catalog.update(UnaryOperator.identity());
         RollSigns.markOldKeys(fibers, bucket.requests(Priority.CATCH_UP, () -> true));

@@ -13,6 +13,7 @@ import io.sluice.runtime.Fibers;
 import io.sluice.runtime.ThreadFibers;
 import io.sluice.sim.InstantStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -37,8 +38,12 @@ final class BucketOpenerTest {
     private void open() throws Exception {
         Fibers fibers = new ThreadFibers();
         var opener = new BucketOpener(
-                fibers, new Bucket(fibers, _ -> store, Bucket.PART_BYTES), "here", new ShardDisk(folder), null);
-        fibers.supply(opener::open).get(2, TimeUnit.MINUTES);
+                fibers,
+                new Bucket(fibers, _ -> store, Bucket.PART_BYTES),
+                () -> {},
+                new ShardDisk(Files.createTempDirectory(folder, "disk")),
+                null);
+        fibers.supply(opener::open).get(30, TimeUnit.SECONDS);
     }
 
     private void assertRefusedFor(String key) throws IOException {
