@@ -1,9 +1,13 @@
 # shellcheck shell=bash disable=SC2154
 # The faults of the agenda that a machine can do to itself, each at its time. Sourced by bench/fleet.
 
-# Waits until so many seconds into a step. It fails if that is long past, so a machine that comes back skips what it missed.
+# Waits until so many seconds into a step. It fails if that is long past, so a machine that comes back skips what it missed,
+# or if this agenda has no such step.
 at() {
-  local wait=$((window + $(due "$1") + ${2:-0} - $(date +%s)))
+  local second wait
+  second=$(due "$1")
+  [[ -n $second ]] || return 1
+  wait=$((window + second + ${2:-0} - $(date +%s)))
   [[ $wait -ge -5 ]] || return 1
   [[ $wait -le 0 ]] || sleep "$wait"
 }
@@ -47,8 +51,10 @@ play_node() {
   zone=$(zone)
   # From here on it asks only itself, and hardly at all unless it holds a watched copy: hundreds asking at once would be a load.
   local nodes=("$self")
-  at kill $((-10 - RANDOM % 30)) || sleep 20
-  if grep -qw "$self" <<<"$(watched_copies)"; then candidate=true; fi
+  if [[ -z $peak ]]; then
+    at kill $((-10 - RANDOM % 30)) || sleep 20
+    if grep -qw "$self" <<<"$(watched_copies)"; then candidate=true; fi
+  fi
   if $candidate && writes_at 0 kill; then kill_for 10; fi
   if $candidate && writes_at 1 pause; then
     signal STOP

@@ -13,7 +13,12 @@ def targets: {
   controller: (strained + {gap: 2000}),
   "no-elections": calm,
   planned: (strained + {gap: 1000, answered: 1, failed: 0}),
-  "zone-lost": {answered: 0.999, gap: 5000},
+  "zone-lost": {answered: 0.999, timely: 0.999, gap: 4000},
+  "zone-returns": {answered: 0.999, timely: 0.999},
+  usual: calm,
+  rising: calm,
+  peak: calm,
+  overload: {routed: 250, catalog: 600, ack: 300, freshness: 1200},
   "half-cap": calm,
   hostile: calm
 };
@@ -25,7 +30,8 @@ def row: "| " + join(" | ") + " |";
 
 ($agenda | split("\n") | map(split(" ") | select(length > 1) | {key: .[0], value: .[1]}) | from_entries) as $names
 | ["Step", "Freshness p99", "Without the held node", "Its worst", "Ack p99", "Write gap", "Updates failed",
-    "Routed p99", "Catalog p99", "Routed answered", "Catalog answered", "Requests a node", "Generator p99"]
+    "Routed p99", "Catalog p99", "Routed answered", "Catalog answered", "Routed in 500 ms", "Catalog in 500 ms",
+    "Other answers/s", "Catalog answers/s", "Requests a node", "Connection wait p99", "Generator p99"]
 | row, (map("---") | row), (
   inputs
   | $names["\(.second)"] as $step
@@ -43,7 +49,12 @@ def row: "| " + join(" | ") + " |";
       ($worst.catalog_p99_ms | at_most($target.catalog)),
       ($worst.routed_answered | at_least($target.answered)),
       ($worst.catalog_answered | at_least($target.answered)),
+      ($worst.routed_within_500_ms | at_least($target.timely)),
+      ($worst.catalog_within_500_ms | at_least($target.timely)),
+      (((.searches_answered // 0) - (.searches_catalog_answered // 0)) / .seconds | at_most(null)),
+      ((.searches_catalog_answered // 0) / .seconds | at_most(null)),
       ((.["blob.requests"] // 0) / .seconds / $nodes | at_most($target.requests)),
+      ($worst.connection_wait_p99_ms | at_most(null)),
       ($worst.generator_delay_p99_ms | at_most(null))
     ]
   | row

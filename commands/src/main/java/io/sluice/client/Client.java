@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * event loop should have a client of its own, and only other threads may use the blocking calls.
  */
 public final class Client {
-    private static final int CONNECTIONS_PER_ENDPOINT = 256;
+    public static final int CONNECTIONS_PER_ENDPOINT = 256;
     private static final int WAITING_PER_ENDPOINT = 8_192;
     private static final int ATTEMPTS = 3;
     private static final long LONGEST_SILENCE_MILLIS = 30_000;
@@ -47,13 +47,11 @@ public final class Client {
     }
 
     /**
-     * For many quick requests. Over TLS it keeps a few connections for long: with no such limit a short stall opens hundreds,
-     * and their handshakes stall both ends for seconds.
+     * For many quick requests. It keeps at most so many connections to each endpoint, for long. With no such limit a short stall opens
+     * thousands, which takes all descriptors, and their handshakes stall both ends for seconds.
      */
-    public static Client forQuickRequests(Vertx vertx, List<Endpoint> endpoints, Access access, int tlsConnections) {
-        return endpoints.stream().anyMatch(endpoint -> endpoint.tls)
-                ? new Client(vertx, endpoints, access, tlsConnections, Duration.ofHours(1))
-                : new Client(vertx, endpoints, access);
+    public static Client forQuickRequests(Vertx vertx, List<Endpoint> endpoints, Access access, int connections) {
+        return new Client(vertx, endpoints, access, connections, Duration.ofHours(1));
     }
 
     private Client(Vertx vertx, List<Endpoint> endpoints, Access access, int connections, Duration keepAlive) {
@@ -110,10 +108,14 @@ public final class Client {
                 .setSsl(endpoint.tls)
                 .setURI(request.path())
                 .setTimeout(request.timeout().toMillis());
-        return http.request(options)
-                .compose(
-                        opened -> exchange(opened, request).otherwise(failure -> failed(endpoint, failure, true)),
-                        failure -> Future.succeededFuture(failed(endpoint, failure, false)));
+        long askedNanos = System.nanoTime();
+        return http.request(options).transform(opened -> {
+            long waitNanos = System.nanoTime() - askedNanos;
+            Future<Reply> reply = opened.succeeded()
+                    ? exchange(opened.result(), request).otherwise(failure -> failed(endpoint, failure, true))
+                    : Future.succeededFuture(failed(endpoint, opened.cause(), false));
+            return reply.map(answer -> answer.afterWaiting(waitNanos));
+        });
     }
 
     private Future<Reply> attempt(Endpoint endpoint, Request request, int attemptsLeft) {

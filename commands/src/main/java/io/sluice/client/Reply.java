@@ -5,15 +5,27 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 
-/** The outcome of a request. When no answer came, the status says why and the body is the cause in words. */
-public record Reply(int status, byte[] body) {
+/**
+ * The outcome of a request. When no answer came, the status says why and the body is the cause in words.
+ *
+ * @param connectionWaitNanos how long its last try waited for a connection, free or new
+ */
+public record Reply(int status, byte[] body, long connectionWaitNanos) {
     public static final int UNREACHABLE = -1;
-    static final int NO_FREE_CONNECTION = -2;
+    public static final int NO_FREE_CONNECTION = -2;
     public static final int TIMED_OUT = -3;
     public static final int BROKEN = -4;
 
     /** Without the strictness of the one for requests, which costs time. */
     private static final ObjectMapper MAPPER = new ObjectMapper();
+
+    public Reply(int status, byte[] body) {
+        this(status, body, 0);
+    }
+
+    Reply afterWaiting(long nanos) {
+        return new Reply(status, body, nanos);
+    }
 
     static Reply failure(int status, String cause) {
         return new Reply(status, cause.getBytes(StandardCharsets.UTF_8));

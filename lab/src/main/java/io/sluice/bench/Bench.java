@@ -32,7 +32,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +42,8 @@ final class Bench implements AutoCloseable {
     private static final Instant FIRST_RUN = Instant.parse("2025-01-01T00:00:00Z");
     private static final int AGEING_CONCURRENCY = 24;
 
-    /** For each thread and node. Each request to a stalled node opens one, and it must do all the parts' handshakes. */
-    private static final int TLS_CONNECTIONS_OF_ALL_PARTS = 48;
+    /** To each node. Each poll of a stalled node opens one, and it must do all the parts' handshakes. */
+    private static final int MARKER_CONNECTIONS_OF_ALL_PARTS = 64;
 
     final TrafficOptions options;
     final BenchIndex index;
@@ -60,7 +60,7 @@ final class Bench implements AutoCloseable {
 
     private final Vertx vertx;
     private final @Nullable Client follower;
-    private final Supplier<Client> quickClients;
+    private final IntFunction<Client> quickClients;
     private final Ledger ledger = new Ledger();
     private final Audit audit;
     private final List<Loop> searchLoops = new ArrayList<>();
@@ -81,11 +81,12 @@ final class Bench implements AutoCloseable {
         this.options = options;
         List<Endpoint> nodes = target.servers.nodes();
         Access access = target.servers.access();
-        int connections =
-                Math.clamp(TLS_CONNECTIONS_OF_ALL_PARTS / options.part().count(), 3, 16);
+        int forMarkers =
+                Math.max(3, MARKER_CONNECTIONS_OF_ALL_PARTS / options.part().count());
         List<Endpoint> searched = target.searched().nodes();
         Access toSearched = target.searched().access();
-        this.quickClients = () -> Client.forQuickRequests(vertx, searched, toSearched, connections);
+        this.quickClients =
+                threads -> Client.forQuickRequests(vertx, searched, toSearched, options.connectionsOfAThread(threads));
         this.follower = target.follower == null ? null : new Client(vertx, searched, toSearched);
         this.admin = new Client(vertx, nodes, access);
         this.index = options.reuse
@@ -109,9 +110,9 @@ final class Bench implements AutoCloseable {
                 market, write -> (options.reuse || write.run() == run) && updates.mayHaveBeenWritten(write));
         this.audit = new Audit(reader, topology, market, ledger, !options.reuse);
         this.updateLoop = Loop.open(vertx, new Client(vertx, nodes, access));
-        this.markerLoop = Loop.open(vertx, quickClients.get());
+        this.markerLoop = Loop.open(vertx, Client.forQuickRequests(vertx, searched, toSearched, forMarkers));
         this.markerWriter =
-                follower == null ? markerLoop.client() : Client.forQuickRequests(vertx, nodes, access, connections);
+                follower == null ? markerLoop.client() : Client.forQuickRequests(vertx, nodes, access, forMarkers);
         this.updateLane = new UpdateLane(updateLoop.client(), index, market, ledger);
         // The servers' totals are the same for every part, so the first alone counts them.
         boolean first = options.part().index() == 0;
@@ -176,7 +177,7 @@ final class Bench implements AutoCloseable {
     }
 
     List<Loop> searchLoops(int count) {
-        while (searchLoops.size() < count) searchLoops.add(Loop.open(vertx, quickClients.get()));
+        while (searchLoops.size() < count) searchLoops.add(Loop.open(vertx, quickClients.apply(count)));
         return List.copyOf(searchLoops.subList(0, count));
     }
 

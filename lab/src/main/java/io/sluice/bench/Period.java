@@ -30,10 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A warm-up and a measured window at fixed rates, followed by the wait for every answer and marker. */
 final class Period {
-    private static final int MAX_SEARCH_THREADS = 16;
-    /** Well below what a thread can do, so that it keeps up while it competes with the servers for cores. */
-    private static final double SEARCHES_PER_THREAD = 1_600;
-
     private static final Duration MARKER_TICK = Duration.ofMillis(2);
     private static final Duration MARKER_PATIENCE = Duration.ofSeconds(90);
     private static final Duration MERGE_PATIENCE = Duration.ofHours(1);
@@ -124,6 +120,8 @@ final class Period {
                 .put("bursts", String.join(" ", options.bursts))
                 .put("hot_shard", String.join(" ", options.hotShardBursts))
                 .put("catalog_bursts", String.join(" ", options.catalogBursts))
+                .put("search_bursts", String.join(" ", options.searchBursts))
+                .put("connections", options.connections)
                 .put("force_merge_at", options.forceMergeSecond)
                 .put("parts", options.part().count());
         return meter.finish(settings);
@@ -148,10 +146,7 @@ final class Period {
                 share * options.repricing / UpdateStream.FEED_SIZE,
                 due -> track(bench.updateLane.send(bench.updates.nextRepricing(), due, meter))));
         double searches = share * rates.searches;
-        double peak = searches * Burst.highest(options.bursts);
-        int threads = options.threads > 0
-                ? options.threads
-                : Math.clamp((long) Math.ceil(peak / SEARCHES_PER_THREAD), 1, MAX_SEARCH_THREADS);
+        int threads = options.searchThreads(rates.searches);
         for (Loop loop : bench.searchLoops(threads)) {
             SearchStream stream = stream(options.mix());
             SearchLane lane = new SearchLane(
@@ -162,9 +157,10 @@ final class Period {
                     bench.check,
                     options.destination == TrafficOptions.Destination.REPLICA,
                     options.catalogPreference);
-            pacers.addAll(withBursts(
-                    pacer(loop, searches / threads, due -> track(lane.send(stream.next(), due, meter))),
-                    due -> track(lane.send(stream.nextOnHotShard(), due, meter))));
+            Pacer steady = pacer(loop, searches / threads, due -> track(lane.send(stream.next(), due, meter)));
+            pacers.addAll(withBursts(steady, due -> track(lane.send(stream.nextOnHotShard(), due, meter))));
+            for (String burst : options.searchBursts)
+                pacers.add(steady.extra(Burst.parse(burst), 1, windowStartNanos, steady.action()));
             pacers.addAll(addedSearches(loop, lane, share / threads));
         }
         if (searchBox != null) {

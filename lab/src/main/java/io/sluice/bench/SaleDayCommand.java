@@ -1,6 +1,9 @@
 package io.sluice.bench;
 
+import static io.sluice.option.Arguments.require;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.sluice.bench.ShopIndex.Making;
 import io.sluice.bench.measure.Meter;
 import io.sluice.bench.measure.Results;
@@ -18,6 +21,7 @@ import io.sluice.client.Client;
 import io.sluice.json.Json;
 import java.io.IOException;
 import java.io.Writer;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +39,7 @@ import picocli.CommandLine.Mixin;
         sortOptions = false)
 final class SaleDayCommand implements Callable<Integer> {
     private static final int CHECKED_BY_THE_MODEL = 400;
+    private static final int OTHER_DESCRIPTORS = 1_000;
 
     @Mixin
     private SaleOptions options = new SaleOptions();
@@ -42,24 +47,41 @@ final class SaleDayCommand implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         options.validate();
+        Scorecard card = new Scorecard();
+        // A run that fails or is interrupted still shows the rows that it has finished.
+        Runtime.getRuntime().addShutdownHook(new Thread(card::endUnfinished));
         try (PinnedCluster cluster = new PinnedCluster(options)) {
+            requireDescriptors(cluster.mostNodes());
             cluster.start();
             List<String> addedNodes = cluster.defineAddedNodes();
             TargetOptions target = CommandLine.populateCommand(new TargetOptions(), "--cluster=" + cluster.directory());
             TrafficOptions traffic = new TrafficOptions();
             traffic.seed = options.seed;
+            traffic.connections = options.connections;
+            traffic.threads = Runtime.getRuntime().availableProcessors();
             traffic.shards = options.groupShards * cluster.groups();
             traffic.items = options.items * cluster.groups();
             try (Bench bench = Bench.open(target, traffic);
                     Writer timeline =
                             Files.newBufferedWriter(cluster.directory().resolve("timeline.jsonl"))) {
                 Client store = new Client(bench.updateLoop.context().owner(), target.stores(), target.storeAccess());
-                return run(cluster, addedNodes, bench, store, timeline);
+                return run(cluster, addedNodes, bench, store, timeline, card);
             }
         }
     }
 
-    private int run(PinnedCluster cluster, List<String> addedNodes, Bench bench, Client store, Writer timeline)
+    /** Without descriptors it could not even stop its cluster. */
+    private void requireDescriptors(int nodes) {
+        long needed = OTHER_DESCRIPTORS + nodes * (2L * Client.CONNECTIONS_PER_ENDPOINT + options.connections);
+        if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system)
+            require(
+                    needed <= system.getMaxFileDescriptorCount(),
+                    "%d nodes may take %d descriptors, and this process may have %d. Raise ulimit -n, or lower --connections"
+                            .formatted(nodes, needed, system.getMaxFileDescriptorCount()));
+    }
+
+    private int run(
+            PinnedCluster cluster, List<String> addedNodes, Bench bench, Client store, Writer timeline, Scorecard card)
             throws Exception {
         bench.topology.refresh().await();
         bench.prepare(System.err::println);
@@ -71,14 +93,13 @@ final class SaleDayCommand implements Callable<Integer> {
         bench.awaitLoaded();
 
         LoadBalancer door = new LoadBalancer(cluster.processes().nodes(), options.leastBusy);
-        int loops = Runtime.getRuntime().availableProcessors();
+        int loops = bench.options.threads;
         var shared = new SearchBoxLane.Shop(
                 door, catalog, new ShareOfCatalog(shop.shards, 1), 20_000, CHECKED_BY_THE_MODEL / loops);
         List<SaleSearches> searchers = bench.searchLoops(loops).stream()
                 .map(loop -> new SaleSearches(bench, loop, shared))
                 .toList();
         SaleCrowd crowd = new SaleCrowd(bench, cluster, door, searchers, updates, timeline);
-        Scorecard card = new Scorecard();
         new SaleDay(options, cluster, addedNodes, crowd, store, card).run();
 
         List<String> wrong = new ArrayList<>(crowd.finish());

@@ -164,7 +164,7 @@ final class SearchBoxCommand implements Callable<Integer> {
         writer.age(age);
         List<SeenSearch> kept = new ArrayList<>();
         if (!loadOnly) {
-            Loop loop = Loop.open(vertx, Client.forQuickRequests(vertx, servers.nodes(), servers.access(), 16));
+            Loop loop = Loop.open(vertx, Client.forQuickRequests(vertx, servers.nodes(), servers.access(), 64));
             if (slower != null) index.refreshEvery(Duration.ofMillis(Math.round(1_000 * slower)));
             ShopPhase.Venue venue = venue(loop, catalog, making, sampler);
             measure(venue, writer, kept);

@@ -89,6 +89,7 @@ final class SearchBoxLane {
     }
 
     static boolean record(Reply reply, Timing timing, long dueNanos, Meter meter) {
+        SearchLane.noteConnectionWait(reply, dueNanos, meter);
         meter.count(reply.ok() ? Count.SEARCHES_ANSWERED : SearchLane.failure(reply.status()), dueNanos, 1);
         if (reply.ok()) meter.time(timing, dueNanos, System.nanoTime() - dueNanos);
         else meter.error("search of listings", reply.status(), reply::summary);

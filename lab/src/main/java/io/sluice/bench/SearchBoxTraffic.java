@@ -23,7 +23,6 @@ final class SearchBoxTraffic {
     /** The standard updates of one shard. With {@code --updates 0} it gets none. */
     private static final double UPDATES_PER_SHARD = 62.5;
 
-    private static final double SEARCHES_PER_THREAD = 1_000;
     private static final int CHECKED_BY_THE_MODEL = 2_000;
     /** A copy may answer until 10 s after a write's refresh was due, and by a proof that is a little older. */
     private static final Duration STALENESS = Duration.ofSeconds(15);
@@ -51,7 +50,7 @@ final class SearchBoxTraffic {
         bench.keepChecking(door);
         double perSecond = options.searchBox / options.part().count();
         double peak = perSecond * Burst.highest(options.catalogBursts);
-        int threads = (int) Math.ceil(peak / SEARCHES_PER_THREAD);
+        int threads = options.searchBoxThreads();
         perLane = perSecond / threads;
         SearchBoxLane.Shop shop = new SearchBoxLane.Shop(
                 door,

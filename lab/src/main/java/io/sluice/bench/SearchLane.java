@@ -58,6 +58,7 @@ record SearchLane(
 
     void answered(Search search, Reply reply, long dueNanos, Meter meter) {
         long nanos = System.nanoTime() - dueNanos;
+        noteConnectionWait(reply, dueNanos, meter);
         if (!reply.ok()) {
             unanswered(search, failure(reply.status()), dueNanos, meter);
             if (reply.status() == 429) meter.time(Timing.REFUSED, dueNanos, nanos);
@@ -80,6 +81,11 @@ record SearchLane(
         } catch (IOException | WrongAnswer e) {
             meter.wrong(e.getMessage() + ", for " + search.body());
         }
+    }
+
+    static void noteConnectionWait(Reply reply, long dueNanos, Meter meter) {
+        meter.time(Timing.CONNECTION_WAIT, dueNanos, reply.connectionWaitNanos());
+        if (reply.status() == Reply.NO_FREE_CONNECTION) meter.count(Count.SEARCHES_UNSENT, dueNanos, 1);
     }
 
     private static void unanswered(Search search, Count how, long dueNanos, Meter meter) {

@@ -24,6 +24,13 @@ final class TrafficOptions {
     private static final int ITEMS_PER_SHARD = 62_500;
     private static final double CATALOG_SHARE = 0.005;
 
+    private static final int MAX_SEARCH_THREADS = 16;
+
+    /** Well below what a thread can do, so that it keeps up while it competes with the servers for cores. */
+    private static final double SEARCHES_PER_THREAD = 1_600;
+
+    private static final double SEARCH_BOX_PER_THREAD = 1_000;
+
     enum Destination {
         REPLICA,
         ANY
@@ -162,6 +169,12 @@ final class TrafficOptions {
     List<String> catalogBursts = new ArrayList<>();
 
     @Option(
+            names = "--search-burst",
+            paramLabel = "3x@60+30",
+            description = "The same, for the standard searches and not the updates.")
+    List<String> searchBursts = new ArrayList<>();
+
+    @Option(
             names = "--force-merge-at",
             paramLabel = "SECOND",
             description = "Merge every shard to one segment at this second of the window.")
@@ -177,7 +190,13 @@ final class TrafficOptions {
     @Option(names = "--threads", description = "Threads that search; 0 for one per 1,600 searches a second, up to 16.")
     int threads;
 
+    @Option(
+            names = "--connections",
+            description = "The most connections that searches have to each node, from all parts and threads together.")
+    int connections = 256;
+
     void validate() {
+        require(connections >= 1 && connections <= 65_536, "--connections must be from 1 to 65,536");
         require(index.matches("[a-z0-9][a-z0-9_.-]{0,199}"), "--index takes lowercase letters, digits and . _ -");
         require(shards() >= 1 && replicas >= 0, "--shards must be at least 1, and --replicas at least 0");
         require(
@@ -200,7 +219,7 @@ final class TrafficOptions {
                 forceMergeSecond == null || (forceMergeSecond >= 0 && forceMergeSecond < duration.toSeconds()),
                 "--force-merge-at must be a second within --duration");
         require(
-                Stream.of(bursts, hotShardBursts, catalogBursts)
+                Stream.of(bursts, hotShardBursts, catalogBursts, searchBursts)
                         .flatMap(List::stream)
                         .map(Burst::parse)
                         .allMatch(burst -> burst.startSecond() < duration.toSeconds()),
@@ -217,6 +236,24 @@ final class TrafficOptions {
                 "--catalog-searches must be from 0.5% of --searches to 10,000,000");
         mix();
         assortment();
+    }
+
+    /** The threads of this part that send standard searches, when all parts send so many a second. */
+    int searchThreads(double searchesPerSecond) {
+        double peak = searchesPerSecond * Math.max(Burst.highest(bursts), Burst.highest(searchBursts)) / part().count();
+        return threads > 0 ? threads : Math.clamp((long) Math.ceil(peak / SEARCHES_PER_THREAD), 1, MAX_SEARCH_THREADS);
+    }
+
+    /** The first so many threads also send the search box's. */
+    int searchBoxThreads() {
+        return (int) Math.ceil(searchBox * Burst.highest(catalogBursts) / part().count() / SEARCH_BOX_PER_THREAD);
+    }
+
+    /** To each node, once at least so many threads of this part search. */
+    int connectionsOfAThread(int atLeast) {
+        int planned = Math.max(searchThreads(searchesPerSecond()), searchBoxThreads());
+        int ofAllParts = part().count() * Math.max(planned, atLeast);
+        return Math.ceilDiv(connections, ofAllParts);
     }
 
     /** All of them, with what {@code --catalog-searches} adds. */

@@ -24,6 +24,8 @@ public enum Count {
     /** Answered without some shards. */
     SEARCHES_PARTIAL,
     SEARCHES_FAILED,
+    /** No connection came free in time, so no node saw them. They are in {@link #SEARCHES_FAILED} too. */
+    SEARCHES_UNSENT,
     HITS_CHECKED,
     EXACT_ANSWERS,
     MARKER_POLLS,

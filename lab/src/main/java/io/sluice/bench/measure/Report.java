@@ -47,7 +47,8 @@ public final class Report {
                 Count.SEARCHES_REFUSED,
                 Count.SEARCHES_UNAVAILABLE,
                 Count.SEARCHES_PARTIAL,
-                Count.SEARCHES_FAILED);
+                Count.SEARCHES_FAILED,
+                Count.SEARCHES_UNSENT);
         timings(
                 searches,
                 Timing.ROUTED,
@@ -57,7 +58,8 @@ public final class Report {
                 Timing.FILTER_SORT,
                 Timing.FACET,
                 Timing.LOOKUP,
-                Timing.REFUSED);
+                Timing.REFUSED,
+                Timing.CONNECTION_WAIT);
         counts(
                 report.putObject("checks"),
                 Count.HITS_CHECKED,

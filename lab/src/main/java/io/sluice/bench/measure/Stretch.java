@@ -13,6 +13,8 @@ import org.HdrHistogram.Histogram;
 
 /** The sum of some rows of timelines. */
 final class Stretch {
+    private static final long TIMELY_MICROS = 500_000;
+
     private final Map<Timing, Histogram> timings = new EnumMap<>(Timing.class);
     private final Map<String, Long> counts = new TreeMap<>();
 
@@ -57,12 +59,21 @@ final class Stretch {
                         Count.SEARCHES_FAILED)
                 .mapToLong(this::count)
                 .sum();
-        lower(worst, "catalog_answered", share(catalog, catalogMissed));
-        lower(worst, "routed_answered", share(count(Count.SEARCHES_ANSWERED) - catalog, missed - catalogMissed));
+        lower(worst, Timing.CATALOG, share(catalog, catalogMissed));
+        lower(worst, Timing.ROUTED, share(count(Count.SEARCHES_ANSWERED) - catalog, missed - catalogMissed));
     }
 
-    private static void lower(ObjectNode worst, String key, OptionalDouble share) {
-        share.ifPresent(value -> worst.put(key, Math.min(value, worst.path(key).asDouble(1))));
+    private void lower(ObjectNode worst, Timing kind, OptionalDouble answered) {
+        Histogram micros = timings.get(kind);
+        double timely = micros == null ? 0 : micros.getPercentileAtOrBelowValue(TIMELY_MICROS) / 100;
+        answered.ifPresent(share -> {
+            lower(worst, kind.key() + "_answered", share);
+            lower(worst, kind.key() + "_within_500_ms", share * timely);
+        });
+    }
+
+    private static void lower(ObjectNode worst, String key, double share) {
+        worst.put(key, Math.min(share, worst.path(key).asDouble(1)));
     }
 
     private static OptionalDouble share(long answered, long missed) {

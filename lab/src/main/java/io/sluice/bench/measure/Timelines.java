@@ -23,6 +23,7 @@ public final class Timelines {
             Timing.WRITE_GAP,
             Timing.ROUTED,
             Timing.CATALOG,
+            Timing.CONNECTION_WAIT,
             Timing.GENERATOR_DELAY);
 
     private static final int SLICE_SECONDS = (int) Results.SLICE.toSeconds();

@@ -22,6 +22,8 @@ public enum Timing {
     LOOKUP,
     /** Searches that got a 429. */
     REFUSED,
+    /** How long a search, answered or not, waited for one of the generator's connections. Its latency includes that. */
+    CONNECTION_WAIT,
     /** How long after it was due the generator got to a request. */
     GENERATOR_DELAY;
 

@@ -38,6 +38,7 @@ public final class PinnedCluster implements AutoCloseable {
     private final LocalCluster processes;
     private final List<Integer> nodesCores;
     private final int firstNodes;
+    private final int mostNodes;
     private final int coresPerNode;
     private final Map<String, List<Integer>> coresByNode = new ConcurrentHashMap<>();
     private final Map<Long, Duration> cpuByPid = new HashMap<>();
@@ -51,7 +52,7 @@ public final class PinnedCluster implements AutoCloseable {
         List<Integer> cores = AllowedCores.read();
         int spare = cores.size() - Math.max(1, cores.size() / (isOverloaded() ? 3 : 6));
         this.firstNodes = options.nodes > 0 ? options.nodes : GROUP_SIZE * Math.clamp(spare / GROUP_SIZE, 1, 3);
-        int mostNodes = firstNodes + (options.rows.contains(Scenario.SALE) || isRamped() ? mostAddedNodes() : 0);
+        this.mostNodes = firstNodes + (options.rows.contains(Scenario.SALE) || isRamped() ? mostAddedNodes() : 0);
         this.coresPerNode = options.nodeCores > 0 ? options.nodeCores : Math.max(1, spare / mostNodes);
         int own = cores.size() - Math.min(spare, mostNodes * coresPerNode);
         this.nodesCores = cores.size() == 1 ? cores : cores.subList(own, cores.size());
@@ -84,6 +85,11 @@ public final class PinnedCluster implements AutoCloseable {
 
     public Path directory() {
         return directory;
+    }
+
+    /** That run at once, in the chosen rows. */
+    public int mostNodes() {
+        return mostNodes;
     }
 
     public int groups() {

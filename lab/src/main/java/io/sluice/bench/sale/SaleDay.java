@@ -243,10 +243,19 @@ public final class SaleDay {
         if (row == Scenario.ZONE_AFTER_RESTART) restart(neediestSurvivorOf(lost), before.demand());
         for (String node : lost) processes.member(node).process().ifPresent(ProcessHandle::destroyForcibly);
         SteadyPeriod without = crowd.send(row + " lost", before.demand(), options.duration, null);
-        List<SteadyPeriod> returning = whileStarting(row + " returning", lost, before.demand());
-        show("before " + row, before);
-        show(row + " lost", without);
-        requireTimelyAnswers(row + " lost", without);
+        List<SteadyPeriod> returning;
+        try {
+            returning = whileStarting(row + " returning", lost, before.demand());
+        } finally {
+            show("before " + row, before);
+            show(row + " lost", without);
+            requireTimelyAnswers(row + " lost", without);
+            card.atMost(
+                    row + " lost",
+                    "longest wait of a shard's writes, ms",
+                    without.millis(Timing.WRITE_GAP, 100),
+                    4_000);
+        }
         for (int i = 0; i < returning.size(); i++) {
             String name = row + " returning " + (i + 1);
             show(name, returning.get(i));

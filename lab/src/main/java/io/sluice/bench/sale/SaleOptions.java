@@ -62,6 +62,9 @@ public final class SaleOptions {
             description = "Searches per second that count as 60%% busy; 0 to find out. Give it to compare two builds.")
     double searches;
 
+    @Option(names = "--connections", description = "The most connections that the balancer has to each node.")
+    public int connections = 256;
+
     @Option(names = "--least-busy", description = "The balancer picks the less busy of two nodes, and not any one.")
     public boolean leastBusy;
 
@@ -83,6 +86,7 @@ public final class SaleOptions {
         require(nodes == 0 || (nodes >= 4 && nodes <= 64), "--nodes must be from 4 to 64");
         require(nodeCores >= 0 && searches >= 0 && updates > 0, "--node-cores, --searches or --updates is too low");
         require(items >= 1_000 && listings >= 1_000, "--items and --listings must be at least 1,000");
+        require(connections >= 1, "--connections must be at least 1");
         require(groupShards >= 1, "--group-shards must be at least 1");
         require(searchBoxShare > 0 && searchBoxShare < 1, "--search-box must be between 0 and 1");
         require(duration.toSeconds() >= 1, "--duration must be at least a second");

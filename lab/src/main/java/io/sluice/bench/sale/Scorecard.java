@@ -13,13 +13,14 @@ public final class Scorecard {
     private final ObjectNode json = Json.object();
     private final List<String> verdicts = new ArrayList<>();
     private int missed;
+    private boolean ended;
 
-    void note(String text) {
+    synchronized void note(String text) {
         System.out.println(text);
         json.withArray("notes").add(text);
     }
 
-    void figures(String name, SteadyPeriod period, double busyShare) {
+    synchronized void figures(String name, SteadyPeriod period, double busyShare) {
         ObjectNode row = json.withObjectProperty("spells").putObject(name);
         StringBuilder line = new StringBuilder(format(
                 "%-15s %5.0f/s %3.0f%% busy",
@@ -39,9 +40,10 @@ public final class Scorecard {
                     keep(own, "answered_percent", reach.percentAnswered(period.results()))));
         }
         System.out.println(line.append(format(
-                " | p99 of ack %.0f, freshness %.0f, generator %.0f",
+                " | p99 of ack %.0f, freshness %.0f, connection wait %.0f, generator %.0f",
                 keep(row, "ack_p99", period.millis(Timing.ACK, 99)),
                 keep(row, "freshness_p99", period.millis(Timing.FRESHNESS, 99)),
+                keep(row, "connection_wait_p99", period.millis(Timing.CONNECTION_WAIT, 99)),
                 keep(row, "generator_delay_p99", period.millis(Timing.GENERATOR_DELAY, 99)))));
         period.results().errorExamples().forEach(row.putArray("errors")::add);
     }
@@ -55,16 +57,31 @@ public final class Scorecard {
     }
 
     /** Returns the exit code. A missed target is a figure, and only a wrong answer is a failure. */
-    public int finish(List<String> wrongAnswers) {
-        System.out.println();
-        verdicts.forEach(System.out::println);
+    public synchronized int finish(List<String> wrongAnswers) {
+        ended = true;
+        printVerdicts();
         wrongAnswers.stream().limit(10).forEach(wrong -> System.out.println("WRONG: " + wrong));
         System.out.println(missed + " targets missed, " + wrongAnswers.size() + " wrong answers");
         System.out.println(json.put("targets_missed", missed).put("wrong_answers", wrongAnswers.size()));
         return wrongAnswers.isEmpty() ? 0 : 1;
     }
 
-    private void judge(String row, String what, double result, String relation, double limit, boolean met) {
+    /** Prints the rows so far, unless it has finished or has none. Their answers have not been checked. */
+    public synchronized void endUnfinished() {
+        if (ended || verdicts.isEmpty()) return;
+        ended = true;
+        printVerdicts();
+        System.out.println(missed + " targets missed. The run was cut short, and its answers were not checked");
+        System.out.println(json.put("targets_missed", missed).put("cut_short", true));
+    }
+
+    private void printVerdicts() {
+        System.out.println();
+        verdicts.forEach(System.out::println);
+    }
+
+    private synchronized void judge(
+            String row, String what, double result, String relation, double limit, boolean met) {
         if (!met) missed++;
         ObjectNode target = json.withArray("targets")
                 .addObject()

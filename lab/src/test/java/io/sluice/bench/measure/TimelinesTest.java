@@ -57,6 +57,19 @@ class TimelinesTest {
     }
 
     @Test
+    void aSearchIsTimelyOnlyIfItWasAnsweredAndQuick() throws DataFormatException {
+        timelines.add(second(0, 6, 10).put("searches_refused", 2));
+        timelines.add(second(1, 2, 900));
+
+        assertThat(timelines
+                        .rows()
+                        .getFirst()
+                        .at("/worst_minute/routed_within_500_ms")
+                        .asDouble())
+                .isCloseTo(0.6, withinPercentage(0.01));
+    }
+
+    @Test
     void otherJsonIsRefused() {
         assertThatThrownBy(() -> timelines.add(Json.object().put("part", "1/2")))
                 .isInstanceOf(DataFormatException.class);
