@@ -36,7 +36,7 @@ public final class Bucket {
         BlobStore store = clients.apply(priority);
         return new Requests(
                 fibers,
-                new Sender(fibers, store, budget, health, priority, jobs.incrementAndGet(), wanted, RetryLimit.NEVER),
+                new Sender(fibers, store, budget, health, priority, new Transfer(jobs.incrementAndGet()), wanted, RetryLimit.NEVER),
                 partBytes,
                 null);
     }

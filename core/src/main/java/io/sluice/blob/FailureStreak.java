@@ -1,5 +1,6 @@
 package io.sluice.blob;
 
+import java.util.function.Function;
 /** A request's run of failed tries, which ends when the request does. For fibers only. */
 public final class FailureStreak implements AutoCloseable {
     /** A busy store lets a request through well within this. */
@@ -7,10 +8,18 @@ public final class FailureStreak implements AutoCloseable {
 
     private static final int ERRORS_BEYOND_CHANCE = 3;
 
+    /** A request that is not kept waiting is tried again well within this. */
+    private static final long RECENT_MILLIS = 3_000;
+
     private final StoreHealth health;
     private final StoreRequest storeRequest;
     private final Priority priority;
+    private final Transfer transfer;
     private long sinceMillis;
+    private long lastMillis;
+    private Retry retry = Retry.NONE;
+    private long transferMovedThen;
+    private long priorityMovedThen;
     private int failures;
     private long throttledSinceMillis = -1;
     private boolean lastWasRefusal;
@@ -19,7 +28,15 @@ public final class FailureStreak implements AutoCloseable {
     private int blamedFromFailure = Integer.MAX_VALUE;
     private int keyBlamedFromFailure = Integer.MAX_VALUE;
 
-    FailureStreak(StoreHealth health, StoreRequest storeRequest, Priority priority) {
+    /** Where the try after the last failure is. */
+    private enum Retry {
+        NONE,
+        WAITING,
+        SENT
+    }
+
+    FailureStreak(StoreHealth health, StoreRequest storeRequest, Priority priority, Transfer transfer) {
+        this.transfer = transfer;
         this.health = health;
         this.storeRequest = storeRequest;
         this.priority = priority;
@@ -87,9 +104,33 @@ public final class FailureStreak implements AutoCloseable {
 
     private void count(String why, long nowMillis) {
         cause = why;
+        lastMillis = nowMillis;
+        retry = Retry.NONE;
+        transferMovedThen = transfer.moved();
+        priorityMovedThen = health.moved(priority);
         if (failures++ > 0) return;
         sinceMillis = nowMillis;
         health.add(this);
+    }
+
+    /** The next try, which from now on waits for its turn. */
+    <S, T> Function<S, T> watching(Function<S, T> request) {
+        if (failures == 0 || isUrgent()) return request;
+        retry = Retry.WAITING;
+        return store -> {
+            retry = Retry.SENT;
+            return request.apply(store);
+        };
+    }
+
+    /**
+     * Whether it tells of the store as that is now. A bulk request's next try may wait for minutes, and take as long. It is in no
+     * trouble while its own transfer moves bytes, or while it waits behind others that do.
+     */
+    boolean isPresent(long nowMillis) {
+        if (retry == Retry.NONE || nowMillis - lastMillis < RECENT_MILLIS) return true;
+        if (transfer.moved() != transferMovedThen) return false;
+        return retry == Retry.SENT || health.moved(priority) == priorityMovedThen;
     }
 
     int failures() {

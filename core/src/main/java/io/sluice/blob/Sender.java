@@ -17,7 +17,7 @@ record Sender(
         RequestBudget budget,
         StoreHealth health,
         Priority priority,
-        long job,
+        Transfer transfer,
         BooleanSupplier wanted,
         RetryLimit retryLimit) {
     private static final Logger LOG = LoggerFactory.getLogger(Sender.class);
@@ -36,12 +36,12 @@ record Sender(
     static final long WANTED_CHECK_MILLIS = 500;
 
     Sender givingUp(RetryLimit when) {
-        return new Sender(fibers, store, budget, health, priority, job, wanted, when);
+        return new Sender(fibers, store, budget, health, priority, transfer, wanted, when);
     }
 
     Sender onlyWhile(BooleanSupplier also) {
         BooleanSupplier both = () -> wanted.getAsBoolean() && also.getAsBoolean();
-        return new Sender(fibers, store, budget, health, priority, job, both, retryLimit);
+        return new Sender(fibers, store, budget, health, priority, transfer, both, retryLimit);
     }
 
     <T> T send(StoreRequest storeRequest, Function<BlobStore, CompletableFuture<T>> request) {
@@ -74,7 +74,7 @@ record Sender(
                 boolean hot = refusals >= REFUSALS_OF_A_HOT_KEY;
                 try {
                     CompletableFuture<T> answer = new Attempt<>(
-                                    this, storeRequest, request, attempt == 1 ? hedge : null, hot)
+                                    this, storeRequest, streak.watching(request), attempt == 1 ? hedge : null, hot)
                             .run(patience, since, overdue);
                     if (answer != null) {
                         T result = fibers.await(answer);
@@ -125,11 +125,12 @@ record Sender(
     }
 
     void onMoved(long bytes) {
+        transfer.onMoved(bytes);
         health.onMoved(priority, bytes);
     }
 
     FailureStreak watch(StoreRequest storeRequest) {
-        return new FailureStreak(health, storeRequest, priority);
+        return new FailureStreak(health, storeRequest, priority, transfer);
     }
 
     /** Notes a failed try, and throws if it is the last. */

@@ -117,7 +117,7 @@ public final class StoreHealth {
         Map<StoreRequest.Verb, String> byVerb = new EnumMap<>(StoreRequest.Verb.class);
         for (FailureStreak streak : streaks) {
             long millis = clock.millis() - streak.sinceMillis();
-            if (millis < LASTING_MILLIS || (!streak.isUrgent() && streak.failures() < LASTING_FAILURES)) continue;
+            if (millis < LASTING_MILLIS || (!streak.isUrgent() && !isFailingNow(streak))) continue;
             byVerb.computeIfAbsent(
                     streak.storeRequest().verb(),
                     verb -> "the blob store has failed " + verb + " for " + millis / 1_000 + " s: " + streak.cause());
@@ -160,12 +160,16 @@ public final class StoreHealth {
     /** Whether requests for that key keep failing. */
     public boolean isFailing(String key) {
         return streaks.stream()
-                .anyMatch(streak -> streak.storeRequest().key().equals(key) && streak.failures() >= LASTING_FAILURES);
+                .anyMatch(streak -> streak.storeRequest().key().equals(key) && isFailingNow(streak));
     }
 
     /** The same for any key. */
     public boolean hasFailedRepeatedly() {
-        return streaks.stream().anyMatch(streak -> streak.failures() >= LASTING_FAILURES);
+        return streaks.stream().anyMatch(this::isFailingNow);
+    }
+
+    private boolean isFailingNow(FailureStreak streak) {
+        return streak.failures() >= LASTING_FAILURES && streak.isPresent(clock.millis());
     }
 
     /** Whether a write of that key keeps failing, though this node can write the like. */

@@ -1,5 +1,6 @@
 package io.sluice.index;
 
+import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -120,9 +121,37 @@ class AmendedFilesTest extends ShardTestBase {
         expected.remove("item3");
         admitted.complete(null);
         merging.join();
-        assertThat(onlySegment(refresh()).amended().count()).isEqualTo(14);
+        // The deleted document's row was carried over before the merge knew of the delete.
+        assertThat(onlySegment(refresh()).amended().count()).isEqualTo(15);
         assertThat(Shards.documents(replica)).isEqualTo(expected);
         assertThat(link.failures).isEmpty();
+    }
+
+    /** No refresh has to do that work, which takes seconds for each million. */
+    @Test
+    void aMergeCarriesOverWhatWasAmendedWhileItWaited() throws Exception {
+        put(0, 100);
+        refresh();
+        put(100, 200);
+        refresh();
+        CompletableFuture<Void> admitted = new CompletableFuture<>();
+        link.onMerge = _ -> admitted;
+        FutureTask<Boolean> merge = new FutureTask<>(() -> {
+            writer.forceMerge(1);
+            return true;
+        });
+        Thread.ofPlatform().start(merge);
+        Shards.eventually(() -> assertThat(writer.mergeStats().held()).isOne());
+        for (int item = 0; item < 200; item++) amend(item);
+        put(0, 10);
+        refresh();
+        long held = writer.amendedBytes();
+        admitted.complete(null);
+        merge.get();
+        assertThat(writer.amendedBytes()).isGreaterThan(held);
+        for (int item = 5; item < 15; item++) amend(item);
+        refresh();
+        assertThat(Shards.documents(replica)).isEqualTo(expected);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.sluice.index;
 
+import io.sluice.index.writer.MergeStats;
+import io.sluice.index.folder.DiskSpace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -146,6 +148,33 @@ final class PartialCopyTest extends ShardTestBase {
             bucket.follow(replica, new CheckpointId(2, 2), bucket.publish(replica, successor));
         }
         assertThat(Shards.documents(replica)).hasSize(DOCUMENTS).containsEntry("item8", right.get("item8"));
+    }
+
+    @Test
+    void aReplayOfChangesInPlaceReadsNoStoredDocument() throws IOException {
+        try (StagedDownload _ = openEarly()) {
+            var successor = replica.openWriter(2, commitPoint, Shards.ANALYZER, link);
+            for (int i = 0; i < DOCUMENTS; i++) Shards.amend(successor, "item" + i, 2 + i);
+            successor.flush();
+            assertThat(successor.amendedBytes()).isPositive();
+            assertThat(demands.get()).isLessThan(3);
+        }
+    }
+
+    @Test
+    void aCrowdedDiskHasNoArrivingSegmentRewritten() throws IOException {
+        try (IndexResources crowded = Unaudited.resources(_ -> new DiskSpace(60 << 20, 1_000 << 20))) {
+            replica.close();
+            replica = LuceneStorage.open(root.resolve("replica"), crowded, damage::add);
+            replica.allowPartialCopy();
+            try (StagedDownload _ = openEarly()) {
+                var successor = replica.openWriter(2, commitPoint, Shards.ANALYZER, link);
+                for (int i = 0; i < DOCUMENTS / 8; i++) successor.delete("item" + i);
+                successor.flush();
+                successor.mergeIfCrowded();
+                assertThat(successor.mergeStats()).isEqualTo(new MergeStats(0, 0, 0, 0));
+            }
+        }
     }
 
     private @Nullable StagedDownload begin() throws IOException {

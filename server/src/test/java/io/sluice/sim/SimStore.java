@@ -42,6 +42,9 @@ public final class SimStore implements BlobStore {
         /** The keys whose reads and deletes are always refused. */
         public Predicate<String> refused = _ -> false;
 
+        /** The keys whose ranges take 10 s more to read. */
+        Predicate<String> crawling = _ -> false;
+
         /** The keys whose PUTs always fail. */
         public Predicate<String> unwritable = _ -> false;
         /** The keys whose PUTs get a 503. */
@@ -83,7 +86,12 @@ public final class SimStore implements BlobStore {
 
     @Override
     public CompletableFuture<Void> read(String key, long offset, long length, Sink sink) {
-        return request(20, () -> bucket.get(unlessRefused(key)).bytes()).thenAccept(bytes -> {
+        CompletableFuture<byte[]> read = request(20, () -> bucket.get(unlessRefused(key)).bytes());
+        if (faults.crawling.test(key)) read = read.thenCompose(bytes -> process.supply(() -> {
+            process.sleep(10_000);
+            return bytes;
+        }));
+        return read.thenAccept(bytes -> {
             if (offset + length > bytes.length) throw SimBucket.failure(Kind.REFUSED, "a range past the end of " + key);
             int count = (int) (world.chance(faults.rate) ? world.random().nextLong(length + 1) : length);
             try {

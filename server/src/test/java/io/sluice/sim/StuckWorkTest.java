@@ -1,5 +1,6 @@
 package io.sluice.sim;
 
+import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.blob.BlobStore;
@@ -69,6 +70,56 @@ final class StuckWorkTest {
         CompletableFuture<?> merge = merge(List.of());
         assertThat(world.runUntil(merge::isDone, 14_000)).isFalse();
         assertThat(world.runUntil(merge::isDone, 30_000)).isTrue();
+    }
+
+    @Test
+    void aLoneReplicaThatCannotFetchHoldsAMergeBackOnlyForAWhile() throws IOException {
+        replica.storeFaults().refused = key -> key.startsWith(Keys.segments(ITEMS));
+        CompletableFuture<?> merge = merge(List.of());
+        assertThat(world.runUntil(merge::isDone, 50_000)).isFalse();
+        assertThat(world.runUntil(merge::isDone, 30_000)).isTrue();
+    }
+
+    @Test
+    void aLargeMergeWaitsForAReplicaThatRestarts() throws IOException {
+        assign(ITEMS, primary, 0, replica, spare);
+        replica.storeFaults().refused = key -> key.startsWith(Keys.segments(ITEMS));
+        CompletableFuture<?> merge = merge(List.of());
+        world.runFor(5_000);
+        replica.fibers().kill();
+        absent.add(replica.name());
+        assign(ITEMS, primary, 0, replica, spare);
+        assertThat(world.runUntil(merge::isDone, 20_000)).isFalse();
+        replica.storeFaults().refused = _ -> false;
+        replica.restartOnItsDisk();
+        absent.clear();
+        assign(ITEMS, primary, 0, replica, spare);
+        assertThat(world.runUntil(merge::isDone, 20_000)).isTrue();
+        assertThat(storage(replica).has(entry().merges().getFirst().getFirst().file())).isTrue();
+    }
+
+    /** Its 24 stripes share two streams, so each fails in the hiccup, and most then wait for minutes. */
+    @Test
+    void aHiccupIsForgottenAsSoonAsBytesMoveAgain() throws IOException {
+        assign(ITEMS, primary, 0, replica, spare);
+        world.runFor(30_000);
+        Set<String> before = Set.copyOf(bucket.objects().keySet());
+        Predicate<String> merged = key -> key.startsWith(Keys.segments(ITEMS)) && !before.contains(key);
+        replica.storeFaults().refused = merged;
+        CompletableFuture<?> merge = primary.run()
+                .primaries
+                .get(ITEMS)
+                .link()
+                .admitMerge(List.of(storage(primary).write("merged", new byte[24_000])));
+        var health = replica.run().context.bucket().health();
+        world.runFor(15_000);
+        assertThat(health.lastingTroubles()).isNotEmpty();
+        replica.storeFaults().refused = _ -> false;
+        replica.storeFaults().crawling = merged;
+        world.runFor(15_000);
+        assertThat(health.lastingTroubles()).isEmpty();
+        assertThat(world.runUntil(merge::isDone, 200_000)).isTrue();
+        assertThat(storage(replica).has(entry().merges().getFirst().getFirst().file())).isTrue();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.sluice.replication.follow;
 
+import org.jspecify.annotations.Nullable;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Requests;
 import io.sluice.format.StoredFile;
@@ -27,12 +28,28 @@ final class Downloader {
     private final Bucket bucket;
     private final ShardStorage storage;
     private final AtomicLong bytesFetched = new AtomicLong();
+    private final @Nullable Downloader whole;
 
     Downloader(NodeContext node, ShardStorage storage) {
-        this.fibers = node.fibers();
-        this.memory = node.memory();
-        this.bucket = node.bucket();
+        this(node.fibers(), node.memory(), node.bucket(), storage, null);
+    }
+
+    private Downloader(Fibers fibers, MemoryBudget memory, Bucket bucket, ShardStorage storage, @Nullable Downloader whole) {
+        this.fibers = fibers;
+        this.memory = memory;
+        this.bucket = bucket;
         this.storage = storage;
+        this.whole = whole;
+    }
+
+    /** One with a count of bytes of its own, which count here too. */
+    Downloader part() {
+        return new Downloader(fibers, memory, bucket, storage, this);
+    }
+
+    private void count(long bytes) {
+        bytesFetched.addAndGet(bytes);
+        if (whole != null) whole.count(bytes);
     }
 
     List<StoredFile> missing(List<StoredFile> files) {
@@ -62,7 +79,7 @@ final class Downloader {
         byte[] bytes = fibers.await(slice.requestBytes());
         fibers.perform(() -> {
             for (StoredFile file : files) {
-                try (FileReceiver receiver = new FileReceiver(storage, List.of(file), bytesFetched::addAndGet)) {
+                try (FileReceiver receiver = new FileReceiver(storage, List.of(file), this::count)) {
                     receiver.accept(slice.request().offset(), bytes, 0, bytes.length);
                     receiver.requireComplete();
                 }
@@ -77,7 +94,7 @@ final class Downloader {
     /** A request's buffer counts once bytes flow, since most of a load's requests are waiting for a stream. */
     private LongConsumer countingIn(MemoryClaim buffer) {
         return bytes -> {
-            bytesFetched.addAndGet(bytes);
+            count(bytes);
             buffer.force(Math.min(bytes, BUFFER_BYTES - buffer.bytes()));
         };
     }

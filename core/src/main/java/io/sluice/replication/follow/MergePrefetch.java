@@ -1,5 +1,6 @@
 package io.sluice.replication.follow;
 
+import io.sluice.blob.Requests;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.Priority;
@@ -45,7 +46,11 @@ final class MergePrefetch {
 
         boolean ready;
         boolean stopped;
-        boolean fetching;
+        /** That of the try under way. */
+        @Nullable
+        Downloader download;
+
+        boolean warming;
         int failures;
         int timesBad;
 
@@ -125,10 +130,17 @@ final class MergePrefetch {
     private MergeReport report(String key, Merge merge) {
         if (merge.ready) return new MergeReport(key, MergeReport.State.READY, 0);
         if (merge.timesBad >= TRIES_TO_BLAME) return new MergeReport(key, MergeReport.State.BAD, 0);
+        return new MergeReport(key, MergeReport.State.FETCHING, progressOf(key, merge));
+    }
+
+    /** Its own bytes always count. Others' do while it waits its turn behind them, unless it keeps failing. */
+    private long progressOf(String key, Merge merge) {
+        boolean hopeful = merge.failures <= TRIES_TO_BLAME;
+        if (merge.warming) return hopeful ? node.now() : 0;
+        if (merge.download == null) return 0;
         StoreHealth store = node.bucket().health();
-        boolean hopeful = merge.fetching && merge.failures <= TRIES_TO_BLAME && !store.isFailing(key);
-        return new MergeReport(
-                key, MergeReport.State.FETCHING, hopeful ? store.moved(priorityOf(merge)) + storage.bytesChecked() : 0);
+        long others = hopeful && !store.isFailing(key) ? store.moved(priorityOf(merge)) + storage.bytesChecked() : 0;
+        return merge.download.bytesFetched() + others;
     }
 
     private void stop(Predicate<Merge> which) {
@@ -150,12 +162,7 @@ final class MergePrefetch {
                     giveRoomBack = node.fibers()
                             .call(() -> Optional.ofNullable(storage.claimRoom(bytes)))
                             .orElse(null);
-                merge.fetching = giveRoomBack != null || missing.isEmpty();
-                if (merge.fetching) {
-                    downloader.fetch(missing, node.bucket().requests(priorityOf(merge), () -> !merge.stopped));
-                    node.fibers().perform(() -> storage.warm(segmentOf(merge)));
-                    merge.ready = true;
-                }
+                if (giveRoomBack != null || missing.isEmpty()) fetchAndWarm(merge, missing);
             } catch (CancellationException _) {
                 break;
             } catch (BlobException | UncheckedIOException | CorruptDataException e) {
@@ -166,6 +173,19 @@ final class MergePrefetch {
             changes.await(() -> !isWanted(merge), RETRY_MILLIS * Math.clamp(merge.failures, 1, MAX_RETRY_STEPS));
         }
         if (giveRoomBack != null) giveRoomBack.run();
+    }
+
+    private void fetchAndWarm(Merge merge, List<StoredFile> missing) {
+        try {
+            merge.download = downloader.part();
+            merge.download.fetch(missing, node.bucket().requests(priorityOf(merge), () -> !merge.stopped));
+            merge.warming = true;
+            node.fibers().perform(() -> storage.warm(segmentOf(merge)));
+            merge.ready = true;
+        } finally {
+            merge.download = null;
+            merge.warming = false;
+        }
     }
 
     private static boolean isWanted(Merge merge) {

@@ -28,6 +28,11 @@ public record CopyReport(
         @Tag(2) @Nullable Long diskFloorBytes) {
     private record Reports(List<CopyReport> reports) {}
 
+    /** It knows its disk, and yet names no spare room. */
+    public boolean hasExhaustedDisk() {
+        return spareDiskBytes == null && diskFloorBytes != null && diskFloorBytes > 0;
+    }
+
     public static byte[] encodeAll(List<CopyReport> reports) {
         return Records.toBytes(new Reports(reports));
     }

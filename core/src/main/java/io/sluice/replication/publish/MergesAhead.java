@@ -89,7 +89,6 @@ final class MergesAhead {
     void admit(List<IndexFile> segment) {
         inFlight++;
         try {
-            Set<String> onceHealthy = new TreeSet<>(trackedCopies.healthyReplicas(node.name(), node.now()));
             Priority priority = node.bucket().mergePriority(IndexFile.totalLength(segment));
             while (true) {
                 Merge merge = upload(segment, priority);
@@ -97,7 +96,7 @@ final class MergesAhead {
                 pending.add(merge);
                 String key = merge.files.getFirst().key();
                 long pendingSince = node.now();
-                if (awaitReplicas(merge, priority, onceHealthy) == MergeWait.Verdict.ADMIT) {
+                if (awaitReplicas(merge, IndexFile.totalLength(segment), priority)) {
                     if (node.host().isFollowed(shard)) {
                         regionWait.await(key, IndexFile.totalLength(segment), pendingSince);
                         objects.onFound(MergeReceipt.keyFor(key));
@@ -160,31 +159,48 @@ final class MergesAhead {
         return inFlight;
     }
 
-    /**
-     * A replica that stops serving meanwhile is still waited for, or a short outage of the store would release the merge
-     * to no replica at all, and none could serve until it had fetched it. For the same reason, if none has served since the merge
-     * ended, all are waited for. If none lives, this node checks the object in their place.
-     */
-    private MergeWait.Verdict awaitReplicas(Merge merge, Priority priority, Set<String> onceHealthy) {
-        String key = merge.files.getFirst().key();
-        MergeWait wait = new MergeWait();
+    /** Returns whether the merge may go ahead, and false if it must be stored again. */
+    private boolean awaitReplicas(Merge merge, long bytes, Priority priority) {
+        StoredFile first = merge.files.getFirst();
+        MergeWait wait = new MergeWait(bytes, node.bucket().isLarge(bytes), node.now());
         while (wanted.getAsBoolean()) {
-            if (!pending.contains(merge)) return MergeWait.Verdict.ADMIT;
-            onceHealthy.addAll(trackedCopies.healthyReplicas(node.name(), node.now()));
-            Map<String, MergeReport> reports = new TreeMap<>();
-            List<String> awaited =
-                    onceHealthy.stream().filter(trackedCopies::isListed).toList();
-            for (String replica : awaited.isEmpty() ? trackedCopies.listedReplicas(node.name()) : awaited)
-                reports.put(replica, trackedCopies.merge(replica, key));
-            if (reports.isEmpty() && hasReplicas.getAsBoolean()) {
-                Requests requests = node.bucket().requests(priority, wanted);
-                if (!merge.files.stream().allMatch(file -> ReadBack.matches(requests, file)))
-                    return MergeWait.Verdict.STORE_AGAIN;
+            if (!pending.contains(merge)) return true;
+            MergeWait.Verdict verdict = judge(merge, wait);
+            if (verdict == MergeWait.Verdict.WAIT) {
+                node.fibers().sleep(POLL_MILLIS);
+                continue;
             }
-            MergeWait.Verdict verdict = wait.judge(reports, node.now());
-            if (verdict != MergeWait.Verdict.WAIT) return verdict;
-            node.fibers().sleep(POLL_MILLIS);
+            if (verdict == MergeWait.Verdict.ADMIT) return true;
+            if (verdict == MergeWait.Verdict.STORE_AGAIN) return false;
+            try {
+                if (verdict == MergeWait.Verdict.PROBE) {
+                    if (!ReadBack.exists(reads(merge, wait, Priority.MERGE), first)) return false;
+                    wait.onProbed();
+                } else {
+                    Requests requests = reads(merge, wait, priority);
+                    if (!merge.files.stream().allMatch(file -> ReadBack.matches(requests, file))) return false;
+                    wait.onReadBack();
+                }
+            } catch (CancellationException _) {
+                // The replicas have made the read needless, or the term has ended.
+            }
         }
         throw new CancellationException("the primary's term has ended");
+    }
+
+    private MergeWait.Verdict judge(Merge merge, MergeWait wait) {
+        String key = merge.files.getFirst().key();
+        return wait.judge(
+                trackedCopies.replicasFor(key, node.name(), node.now()), hasReplicas.getAsBoolean(), node.now());
+    }
+
+    /** They are tried for as long as the merge needs them, and the wait hears of their failures. */
+    private Requests reads(Merge merge, MergeWait wait, Priority priority) {
+        return node.bucket()
+                .requests(priority, () -> wanted.getAsBoolean() && judge(merge, wait) != MergeWait.Verdict.ADMIT)
+                .givingUp((_, _) -> {
+                    wait.onStoreFailed(node.now());
+                    return false;
+                });
     }
 }

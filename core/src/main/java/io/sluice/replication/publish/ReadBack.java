@@ -26,6 +26,16 @@ final class ReadBack implements Requests.Resumable {
         return read.checksum() == stored.file().checksum();
     }
 
+    /** For fibers only. */
+    static boolean exists(Requests requests, StoredFile stored) {
+        try {
+            requests.read(stored.key(), stored.offset(), 1);
+            return true;
+        } catch (BlobException _) {
+            return false;
+        }
+    }
+
     @Override
     public synchronized long nextOffset() {
         return next;

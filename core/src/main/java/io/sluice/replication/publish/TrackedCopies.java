@@ -47,6 +47,9 @@ final class TrackedCopies {
     private final Map<String, Long> assignedAt = new TreeMap<>();
     private final Map<String, Absence> absences = new HashMap<>();
 
+    /** When each last said that it serves. */
+    private final Map<String, Long> servedAt = new HashMap<>();
+
     /** Those that have said farewell since their last report. */
     private final Set<String> stopping = new HashSet<>();
 
@@ -76,6 +79,7 @@ final class TrackedCopies {
         leavingUntil.values().removeIf(until -> until <= now);
         heard.keySet().retainAll(followers());
         stopping.retainAll(heard.keySet());
+        servedAt.keySet().retainAll(heard.keySet());
         absences.keySet().retainAll(leavingUntil.keySet());
     }
 
@@ -105,6 +109,7 @@ final class TrackedCopies {
 
     void onReport(String node, CopyReport report, long now) {
         stopping.remove(node);
+        if (report.serving()) servedAt.put(node, now);
         // A late report must not undo a newer one. A copy that restarts serves nothing older than it reported.
         Heard before = heard.get(node);
         boolean late = before != null && before.oldestInUse().isAfter(report.oldestInUse());
@@ -197,17 +202,29 @@ final class TrackedCopies {
         return tightest;
     }
 
-    /** The other nodes that are alive and have a copy, whether or not it serves. */
-    List<String> listedReplicas(String self) {
-        return listed.stream().filter(node -> !node.equals(self)).toList();
+    /** How the other nodes with a copy stand with a pending merge, but for those whose disks something else has filled. */
+    List<MergeWait.Replica> replicasFor(String key, String self, long now) {
+        Set<String> healthy = healthyReplicas(self, now);
+        return Stream.concat(held.stream(), listed.stream())
+                .distinct()
+                .filter(node -> !node.equals(self) && !hasExhaustedDisk(node))
+                .map(node -> new MergeWait.Replica(
+                        node,
+                        healthy.contains(node)
+                                ? MergeWait.Standing.SERVING
+                                : listed.contains(node) ? MergeWait.Standing.ALIVE : MergeWait.Standing.ABSENT,
+                        servedAt.containsKey(node) ? now - servedAt.get(node) : Long.MAX_VALUE,
+                        merge(node, key)))
+                .toList();
     }
 
-    boolean isListed(String node) {
-        return listed.contains(node);
+    private boolean hasExhaustedDisk(String node) {
+        Heard last = heard.get(node);
+        return last != null && last.report().hasExhaustedDisk();
     }
 
     /** What the node last said of a pending merge. */
-    MergeReport merge(String node, String key) {
+    private MergeReport merge(String node, String key) {
         Heard last = heard.get(node);
         return Stream.ofNullable(last)
                 .flatMap(it -> it.report().merges().stream())

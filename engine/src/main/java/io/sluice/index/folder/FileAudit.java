@@ -1,5 +1,6 @@
 package io.sluice.index.folder;
 
+import java.util.concurrent.CancellationException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
@@ -100,8 +101,18 @@ public final class FileAudit {
         }
     }
 
-    private static void verifyOnDisk(WholeFile file, Duration pause) throws IOException {
-        verify(file, () -> WholeFile.matchesOnDisk(file.path, file.file, _ -> LockSupport.parkNanos(pause.toNanos())));
+    /** It lets go of a file that is deleted meanwhile, whose room the kernel frees only once nobody has it open. */
+    private void verifyOnDisk(WholeFile file, Duration pause) throws IOException {
+        try {
+            verify(
+                    file,
+                    () -> WholeFile.matchesOnDisk(file.path, file.file, _ -> {
+                        if (!folder.holds(file)) throw new CancellationException();
+                        LockSupport.parkNanos(pause.toNanos());
+                    }));
+        } catch (CancellationException _) {
+            LOG.debug("{} went while it was checked", file.path);
+        }
     }
 
     /** Checks a file now, and throws if it is damaged. */

@@ -135,6 +135,11 @@ public final class ShardFolder {
         return found != null && found.file.equals(file);
     }
 
+    /** False once the file is deleted or replaced, or the folder is closed. */
+    boolean holds(WholeFile file) {
+        return file.equals(whole.get(file.file.name()));
+    }
+
     /** Whether the file is whole. If so, it is kept. */
     synchronized boolean keepIfWhole(IndexFile file) {
         if (!isWhole(file)) return false;
@@ -286,7 +291,7 @@ public final class ShardFolder {
 
     /** Deletes a file that turned out bad, unless it has been deleted or replaced since. */
     synchronized boolean discardDamaged(WholeFile file) {
-        if (!file.equals(whole.get(file.file.name()))) return false;
+        if (!holds(file)) return false;
         discard(file.file.name());
         return true;
     }

@@ -1,5 +1,7 @@
 package io.sluice.index.writer;
 
+import java.util.function.BooleanSupplier;
+import java.util.Set;
 import io.sluice.index.amendment.AmendedReader;
 import io.sluice.index.amendment.Amendments;
 import io.sluice.index.document.Amendment;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A writer's amendments. Lucene knows nothing of them, so they wait by id until a flush, which gives each to the segment
  * that then has its document. A merge folds in those that its segments had when it began. The later ones go, by id again,
- * to the merged segment, at the first flush that sees it. Ids and sequence numbers are read from the stored documents, which are
+ * to the merged segment: most in a {@link HeadStart}, and the rest at the first flush that sees it. Ids and sequence numbers are read from the stored documents, which are
  * checked. Rot in a doc value would lose an amendment, or give it to another document.
  */
 final class Amender {
@@ -43,6 +45,12 @@ final class Amender {
     /** The last sequence number that each segment's latest merge folds in. */
     private final Map<String, Long> folded = new ConcurrentHashMap<>();
 
+    /** By merged segment, until a flush sees that. */
+    private final Map<String, HeadStart> headStarts = new ConcurrentHashMap<>();
+
+    /** The segments that the writer began with, whose documents are all older than its amendments. */
+    private final Set<String> inherited;
+
     /** Of the segments whose nested documents have been amended. Only flushes use it. */
     private final Map<String, Families> families = new HashMap<>();
 
@@ -50,10 +58,11 @@ final class Amender {
     record Waiting(String id, @Nullable DocLocation place, Amendment amendment) {}
 
     Amender(List<LiveSegment> base) {
-        Map<String, Amendments> inherited = new HashMap<>();
+        Map<String, Amendments> first = new HashMap<>();
         for (LiveSegment segment : base)
-            inherited.put(segment.state().name(), segment.position().amendments());
-        publish(inherited);
+            first.put(segment.state().name(), segment.position().amendments());
+        this.inherited = Set.copyOf(first.keySet());
+        publish(first);
     }
 
     synchronized void add(Waiting next) {
@@ -81,7 +90,10 @@ final class Amender {
     }
 
     long heapBytes() {
-        return heapBytes;
+        long bytes = heapBytes;
+        if (headStarts.isEmpty()) return bytes;
+        for (HeadStart start : headStarts.values()) bytes += start.amendments().heapBytes();
+        return bytes;
     }
 
     private void publish(Map<String, Amendments> next) {
@@ -97,118 +109,77 @@ final class Amender {
         return new AmendedReader(merging, amendments);
     }
 
+    /** For the merge's thread, just before its segment enters the index. */
+    void carryAhead(SegmentReader merged, List<SegmentReader> sources, BooleanSupplier aborted) throws IOException {
+        HeadStart start = HeadStart.of(merged, sources, folded, this::bySegment, aborted);
+        if (!start.amendments().isEmpty()) headStarts.put(merged.getSegmentName(), start);
+    }
+
+    void onMergeDropped(String segment) {
+        headStarts.remove(segment);
+    }
+
     /** Moves on to the segments of a flush. One thread at a time calls it, with the readers before and after both open. */
     void flushed(List<SegmentReader> before, List<SegmentReader> after, List<Waiting> taken) throws IOException {
-        Map<String, Target> targets = new HashMap<>();
+        Map<String, AmendedSegment> targets = new HashMap<>();
+        Map<String, Long> carriedThrough = new HashMap<>();
         for (SegmentReader segment : after) {
             Amendments had = bySegment.get(segment.getSegmentName());
-            targets.put(segment.getSegmentName(), new Target(segment, had != null ? had : Amendments.none(segment)));
+            HeadStart start = headStarts.remove(segment.getSegmentName());
+            if (start != null) carriedThrough.putAll(start.through());
+            if (had == null) had = start != null ? start.amendments() : Amendments.none(segment);
+            targets.put(segment.getSegmentName(), new AmendedSegment(segment, had, families));
         }
         List<SegmentReader> fresh = new ArrayList<>(after);
         fresh.removeIf(segment -> bySegment.containsKey(segment.getSegmentName()));
         IdSeeker amongFresh = new IdSeeker(fresh);
         for (SegmentReader segment : before) {
-            if (!targets.containsKey(segment.getSegmentName())) carryOver(segment, amongFresh, targets);
+            String name = segment.getSegmentName();
+            if (!targets.containsKey(name))
+                carryOver(segment, carriedThrough.getOrDefault(name, folded.getOrDefault(name, -1L)), amongFresh, targets);
         }
         IdSeeker amongAll = new IdSeeker(after);
         for (Waiting next : taken) {
-            Target known = next.place == null ? null : targets.get(next.place.segment());
+            AmendedSegment known = next.place == null ? null : targets.get(next.place.segment());
             if (next.place != null && known != null) known.amend(next.place.doc(), next.amendment);
             else amend(amongAll.find(new BytesRef(next.id)), next.amendment, targets);
         }
         Map<String, Amendments> updated = new HashMap<>();
         targets.forEach((name, target) -> updated.put(name, target.pack()));
+        // Such a segment was merged again before any flush saw it.
+        headStarts.values().removeIf(start -> start.through().keySet().stream().noneMatch(updated::containsKey));
         publish(updated);
         folded.keySet().retainAll(updated.keySet());
         families.keySet().retainAll(updated.keySet());
     }
 
     /** The segment may have been merged more than once since the last flush. Only the first merge saw its amendments. */
-    private void carryOver(SegmentReader gone, IdSeeker fresh, Map<String, Target> targets) throws IOException {
+    private void carryOver(SegmentReader gone, long afterSeqNo, IdSeeker fresh, Map<String, AmendedSegment> targets)
+            throws IOException {
         Amendments amendments = bySegment.get(gone.getSegmentName());
         if (amendments == null || amendments.isEmpty()) return;
         StoredDocuments documents = new StoredDocuments(gone);
-        for (int doc : amendments.docsAfter(folded.getOrDefault(gone.getSegmentName(), -1L))) {
-            if (!isLive(gone, doc)
-                    || Objects.requireNonNull(amendments.row(doc)).isNested()) continue;
-            DocLocation place =
-                    fresh.find(new BytesRef(documents.read(doc, false).id()));
+        for (int doc : amendments.docsAfter(afterSeqNo)) {
+            if (!isCarried(gone, amendments, doc)) continue;
+            DocLocation place = fresh.find(new BytesRef(documents.read(doc, false).id()));
             amend(place, Objects.requireNonNull(amendments.find(doc)), targets);
         }
     }
 
-    /** An id may by now be that of a later document, or of none. */
-    private static void amend(@Nullable DocLocation place, Amendment amendment, Map<String, Target> targets)
+    /** A nested document's row goes with its root's. */
+    static boolean isCarried(SegmentReader source, Amendments amendments, int doc) {
+        return AmendedSegment.isLive(source, doc) && !Objects.requireNonNull(amendments.row(doc)).isNested();
+    }
+
+    /**
+     * An id may by now be that of a later document, or of none. An inherited document is not read to find out, since in a partial copy
+     * each such read is a request to the store.
+     */
+    private void amend(@Nullable DocLocation place, Amendment amendment, Map<String, AmendedSegment> targets)
             throws IOException {
-        Target target = place == null ? null : targets.get(place.segment());
-        if (place != null && target != null && target.wasWrittenBefore(place.doc(), amendment.seqNo()))
+        AmendedSegment target = place == null ? null : targets.get(place.segment());
+        if (place == null || target == null) return;
+        if (inherited.contains(place.segment()) || target.writtenSeqNo(place.doc()) < amendment.seqNo())
             target.amend(place.doc(), amendment);
-    }
-
-    private static boolean isLive(SegmentReader segment, int doc) {
-        Bits live = segment.getLiveDocs();
-        return live == null || live.get(doc);
-    }
-
-    private final class Target {
-        /** A long merge can leave millions to carry over, and unpacked they take ten times the heap. */
-        private static final int MAX_UNPACKED_EDITS = 1 << 15;
-
-        private final SegmentReader segment;
-        private final SortedMap<Integer, Amendment> unpacked = new TreeMap<>();
-        private int unpackedEdits;
-        private Amendments packed;
-        private @Nullable StoredDocuments documents;
-
-        Target(SegmentReader segment, Amendments packed) {
-            this.segment = segment;
-            this.packed = packed;
-        }
-
-        Amendments pack() {
-            packed = packed.then(unpacked);
-            unpacked.clear();
-            unpackedEdits = 0;
-            return packed;
-        }
-
-        boolean wasWrittenBefore(int doc, long seqNo) throws IOException {
-            if (documents == null) documents = new StoredDocuments(segment);
-            return documents.read(doc, false).seqNo() < seqNo;
-        }
-
-        void amend(int doc, Amendment amendment) throws IOException {
-            if (!isLive(segment, doc)) return;
-            List<Amendment.Edit> nested = amendment.nestedEdits();
-            if (!nested.isEmpty())
-                byChild(doc, nested)
-                        .forEach((child, edits) -> unpacked.merge(child, amendment.with(edits), Amendment::then));
-            unpacked.merge(doc, amendment.ofTheRoot(), Amendment::then);
-            unpackedEdits += Math.max(1, amendment.edits().size());
-            if (unpackedEdits >= MAX_UNPACKED_EDITS) pack();
-        }
-
-        private Map<Integer, List<Amendment.Edit>> byChild(int root, List<Amendment.Edit> nested) throws IOException {
-            Map<Integer, List<Amendment.Edit>> byChild = new HashMap<>();
-            Map<String, int[]> childrenByField = new HashMap<>();
-            for (Amendment.Edit edit : nested) {
-                int[] children = childrenByField.get(edit.field());
-                if (children == null) {
-                    children = families().childrenAround(edit.field(), root, segment);
-                    childrenByField.put(edit.field(), children);
-                }
-                byChild.computeIfAbsent(children[edit.child()], _ -> new ArrayList<>(2))
-                        .add(edit);
-            }
-            return byChild;
-        }
-
-        private Families families() throws IOException {
-            Families known = families.get(segment.getSegmentName());
-            if (known != null) return known;
-            Families read = Objects.requireNonNull(Families.of(segment), "an amended document has no nested objects");
-            families.put(segment.getSegmentName(), read);
-            return read;
-        }
     }
 }

@@ -113,7 +113,7 @@ final class MergeRoom {
         MergePolicy.MergeSpecification kept = new MergePolicy.MergeSpecification();
         String shortage = null;
         for (MergePolicy.OneMerge merge : planned == null ? List.<MergePolicy.OneMerge>of() : planned.merges) {
-            String lack = readsArrivingFile(merge)
+            String lack = merge.segments.stream().anyMatch(this::isArriving)
                     ? "the segments to merge are still being downloaded"
                     : lackFor(liveBytes(merge, context));
             if (lack == null) kept.add(merge);
@@ -125,14 +125,14 @@ final class MergeRoom {
         return kept.merges.isEmpty() ? null : kept;
     }
 
-    /** It would fetch them a few kilobytes at a time. */
-    private boolean readsArrivingFile(MergePolicy.OneMerge merge) {
-        return merge.segments.stream().anyMatch(segment -> folder.isArriving(segment.info.name + SegmentFiles.DATA));
+    /** A merge would fetch it a few kilobytes at a time. */
+    private boolean isArriving(SegmentCommitInfo segment) {
+        return folder.isArriving(segment.info.name + SegmentFiles.DATA);
     }
 
-    /** Whether a merge that makes a segment of that size could start now. */
-    boolean fits(long segmentBytes) {
-        return lackFor(segmentBytes) == null;
+    /** Whether a merge that rewrites the segment into one of that size could start now. */
+    boolean fits(SegmentCommitInfo segment, long segmentBytes) {
+        return !isArriving(segment) && lackFor(segmentBytes) == null;
     }
 
     private synchronized @Nullable String lackFor(long segmentBytes) {

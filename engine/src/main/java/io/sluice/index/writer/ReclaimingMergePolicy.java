@@ -1,5 +1,6 @@
 package io.sluice.index.writer;
 
+import java.util.function.BiPredicate;
 import io.sluice.shard.Crowding;
 import java.io.IOException;
 import java.util.HashSet;
@@ -22,16 +23,16 @@ import org.jspecify.annotations.Nullable;
 final class ReclaimingMergePolicy extends FilterMergePolicy {
 
     private final DoubleSupplier leastDeleted;
-    private final LongPredicate fits;
+    private final BiPredicate<SegmentCommitInfo, Long> fits;
 
     /** Lucene plans one merge at a time. */
     private @Nullable SegmentCommitInfo rewriting;
 
     /**
      * @param leastDeleted the share of a segment's documents that must be deleted for it to be rewritten now
-     * @param fits whether the disk has room to make a segment of that size
+     * @param fits whether that segment can be rewritten now, into one of that size
      */
-    ReclaimingMergePolicy(MergePolicy others, DoubleSupplier leastDeleted, LongPredicate fits) {
+    ReclaimingMergePolicy(MergePolicy others, DoubleSupplier leastDeleted, BiPredicate<SegmentCommitInfo, Long> fits) {
         super(others);
         this.leastDeleted = leastDeleted;
         this.fits = fits;
@@ -58,7 +59,7 @@ final class ReclaimingMergePolicy extends FilterMergePolicy {
 
         for (SegmentCommitInfo segment : segments) {
             double deleted = context.numDeletedDocs(segment) / (double) segment.info.maxDoc();
-            if (deleted < most || taken.contains(segment) || !fits.test(size(segment, context))) continue;
+            if (deleted < most || taken.contains(segment) || !fits.test(segment, size(segment, context))) continue;
             rewriting = segment;
             most = deleted;
         }

@@ -100,7 +100,11 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
         job.onWritten(files);
         filters.onMerged(segment);
         order.learnFrom(segment);
-        if (!job.needsAdmission) return;
+        if (job.needsAdmission) awaitAdmission(job, segment, files);
+        job.merge.carryAmendmentsTo(segment);
+    }
+
+    private void awaitAdmission(Job job, SegmentReader segment, List<IndexFile> files) {
         beginHold(job);
         try {
             CompletableFuture.anyOf(link.admitMerge(files), job.merge.aborted).join();
@@ -192,6 +196,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
     private static final class WatchedMerge extends MergePolicy.OneMerge {
         private final CompletableFuture<Void> aborted = new CompletableFuture<>();
 
+        private final List<SegmentReader> sources = new ArrayList<>();
         private final Amender amender;
         private final WriterDirectory directory;
 
@@ -204,7 +209,17 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
         @Override
         public CodecReader wrapForMerge(CodecReader segment) throws IOException {
             directory.readAheadIn(((SegmentReader) segment).getSegmentName());
+            sources.add((SegmentReader) segment);
             return amender.foldInto((SegmentReader) segment);
+        }
+
+        void carryAmendmentsTo(SegmentReader merged) throws IOException {
+            amender.carryAhead(merged, sources, this::isAborted);
+        }
+
+        @Override
+        public void mergeFinished(boolean success, boolean segmentDropped) {
+            if (getMergeInfo() != null && (!success || segmentDropped)) amender.onMergeDropped(getMergeInfo().info.name);
         }
 
         @Override
