@@ -26,7 +26,29 @@ public final class Libc {
     private static final MethodHandle SET_SCHEDULER =
             function("sched_setscheduler", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, ADDRESS));
 
+    private static final MethodHandle OPEN = function("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+    private static final MethodHandle CLOSE = function("close", FunctionDescriptor.ofVoid(JAVA_INT));
+    private static final MethodHandle ALLOCATE =
+            function("posix_fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
+
+    private static final int O_WRONLY = 1;
+    private static final int ENOSPC = 28;
+    private static final int EDQUOT = 122;
+
     private Libc() {}
+
+    /** Gives a range of an existing file its blocks, without writing them. False if the disk is full. Any other failure does nothing. */
+    public static boolean allocate(String path, long offset, long length) {
+        try (Arena arena = Arena.ofConfined()) {
+            int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(path), O_WRONLY);
+            if (descriptor < 0) return true;
+            int error = (int) ALLOCATE.invokeExact(descriptor, offset, length);
+            CLOSE.invokeExact(descriptor);
+            return error != ENOSPC && error != EDQUOT;
+        } catch (Throwable e) {
+            throw new LinkageError("cannot call posix_fallocate", e);
+        }
+    }
 
     /** Or -1 if there is no such thread, or the call is not allowed. */
     public static int schedulingPolicy(int thread) {

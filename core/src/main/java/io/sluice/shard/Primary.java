@@ -12,6 +12,9 @@ public interface Primary {
      */
     void replay(List<byte[]> records) throws IOException;
 
+    /** Comes before the first {@link #replay} if the records are a rewind's. No client waits for those, so they leave room for live shards. */
+    default void beginRewind() throws IOException {}
+
     /** Comes between two calls of {@link #replay} if an operator has given up records there, so that a gap is no error. */
     default void allowGap() {}
 

@@ -86,12 +86,14 @@ public interface ShardStorage {
     }
 
     /**
-     * Sets room aside for all that a {@linkplain #isNew new} copy lacks, until it serves or closes. A later call replaces this one.
+     * Sets room aside for all that a checkpoint lacks, until one is served or the copy closes. A later call replaces this one. Each
+     * download claims its own room too, but a load that stopped halfway would keep what it had, to no purpose.
      *
-     * @param forPrimary whether the shard has no primary until this copy loads, which lets it take the reserve's room for merges
-     * @throws IOException if the files would take room that the node's other shards need. The folder is then empty again
+     * @param forPrimary whether the shard has no primary until this copy loads, which lets a new one take the reserve's room for merges
+     * @throws NoRoomException if the files would take room that the node's other shards need. A {@linkplain #isNew new} copy's folder is
+     *     then empty again
      */
-    default void reserveFirstLoad(List<IndexFile> missing, boolean forPrimary) throws IOException {}
+    default void reserveLoad(List<IndexFile> missing, boolean forPrimary) throws IOException {}
 
     /** That of this node. It does not block. */
     default Crowding crowding() {

@@ -1,5 +1,6 @@
 package io.sluice.index;
 
+import io.sluice.index.folder.Disk;
 import io.sluice.capacity.LowPriority;
 import io.sluice.index.codec.checked.ResidentMemory;
 import io.sluice.index.folder.DiskHeadroom;
@@ -40,7 +41,7 @@ public final class IndexResources implements AutoCloseable {
     private final ExecutorService releaser;
     private final ExecutorService pager = Executors.newSingleThreadExecutor(daemons("page-in"));
     private final DiskRoom room = new DiskRoom();
-    private final DiskHeadroom headroom = new DiskHeadroom();
+    private final DiskHeadroom headroom;
     private final SegmentMemory segmentMemory;
     private final ResidentMemory resident;
     private final Set<FileAudit> audits = ConcurrentHashMap.newKeySet();
@@ -83,6 +84,7 @@ public final class IndexResources implements AutoCloseable {
             MemoryLedger memory,
             ResidentMemory resident) {
         this.resident = resident;
+        this.headroom = new DiskHeadroom(limits.disk());
         memory.report(resident::balance);
         this.segmentMemory = new SegmentMemory(memory);
         this.releaser = new ThreadPoolExecutor(
@@ -201,7 +203,7 @@ public final class IndexResources implements AutoCloseable {
             long maxSegmentBytes,
             Duration auditInterval,
             long unreadFromBytes,
-            DiskSpace.Gauge disk) {
+            Disk disk) {
         Limits(long pagedInBytes, long maxSegmentBytes, Duration auditInterval, long unreadFromBytes) {
             this(pagedInBytes, maxSegmentBytes, auditInterval, unreadFromBytes, DiskSpace::of);
         }

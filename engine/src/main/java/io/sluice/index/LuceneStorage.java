@@ -1,5 +1,6 @@
 package io.sluice.index;
 
+import io.sluice.shard.NoRoomException;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.id.CheckpointId;
 import io.sluice.index.folder.DiskHeadroom;
@@ -53,6 +54,7 @@ public final class LuceneStorage implements ShardStorage {
     private final Object swapLock = new Object();
     private CheckpointId lastServed = CheckpointId.NONE;
     private volatile boolean isNew;
+    private volatile long rewindBytes;
 
     private final Object writerLock = new Object();
     private volatile @Nullable ShardWriter writer;
@@ -68,7 +70,7 @@ public final class LuceneStorage implements ShardStorage {
                 resources.limits().disk());
         this.headroom = resources.headroom().open(folder);
         this.isNew = folder.isEmpty();
-        this.intake = new FileIntake(folder, resources.limits().unreadFromBytes(), headroom::onDownloaded);
+        this.intake = new FileIntake(folder, resources.limits().unreadFromBytes(), headroom);
         this.audit = new FileAudit(folder, this::withdraw);
         this.cores = new SegmentCores(folder, resources.segmentMemory());
         this.views = new Views(reader -> release(List.of(reader)), audit::doubtAll);
@@ -283,16 +285,24 @@ public final class LuceneStorage implements ShardStorage {
     }
 
     @Override
-    public void reserveFirstLoad(List<IndexFile> missing, boolean forPrimary) throws IOException {
-        long bytes = missing.stream().mapToLong(intake::bytesLacking).sum();
-        String shortage = headroom.tryReserveIncoming(bytes, forPrimary);
+    public void reserveLoad(List<IndexFile> missing, boolean forPrimary) throws IOException {
+        long bytes = 0;
+        for (IndexFile file : missing) bytes += intake.bytesLacking(file);
+        DiskHeadroom.Load load = !isNew
+                ? DiskHeadroom.Load.CATCH_UP
+                : forPrimary ? DiskHeadroom.Load.NEW_PRIMARY : DiskHeadroom.Load.NEW_REPLICA;
+        String shortage = headroom.tryPlanLoad(bytes, load);
         if (shortage == null) return;
-        // With files left in it, the folder would pass for a returning copy's when it is next opened.
-        keepOnly(Set.of());
-        String reason = "no room for a new copy of shard " + folder + ": " + shortage;
-        // The copy tries again for as long as it is wanted, so the note lapses by itself.
+        // A part of a first download is of no use, and takes the room of other shards.
+        if (isNew) keepOnly(Set.of());
+        throw noRoomFor(isNew ? "a new copy" : "the next checkpoint", shortage);
+    }
+
+    /** Also shows it in health. Whoever lacks the room tries again for as long as it wants it, so the note lapses by itself. */
+    public NoRoomException noRoomFor(String what, String shortage) {
+        String reason = "no room for " + what + " of shard " + folder + ": " + shortage;
         resources.room().note(reason);
-        throw new IOException(reason);
+        return new NoRoomException(reason);
     }
 
     @Override
@@ -329,6 +339,20 @@ public final class LuceneStorage implements ShardStorage {
     @Override
     public void onTightestReplica(@Nullable ReplicaDisk replica) {
         headroom.onTightestReplica(replica);
+    }
+
+    /** About what its files take. It does not block. */
+    public long storedBytes() {
+        return folder.storedBytes();
+    }
+
+    /** What the last try at replaying a rewind here turned out to need at least, if it ran out of room. Otherwise 0. */
+    public long rewindBytes() {
+        return rewindBytes;
+    }
+
+    public void setRewindBytes(long bytes) {
+        rewindBytes = bytes;
     }
 
     /** Where its primary reserves room for writes. */

@@ -1,5 +1,6 @@
 package io.sluice.index;
 
+import io.sluice.shard.NoRoomException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -62,7 +63,7 @@ class NewCopyRoomTest {
 
     private static void assertRefused(LuceneStorage storage, int megabytes, boolean forPrimary) {
         assertThatIOException()
-                .isThrownBy(() -> storage.reserveFirstLoad(segment(megabytes), forPrimary))
+                .isThrownBy(() -> storage.reserveLoad(segment(megabytes), forPrimary))
                 .withMessageContaining("no room for a new copy");
     }
 
@@ -82,7 +83,7 @@ class NewCopyRoomTest {
         assertRefused(restored, 31, true);
 
         live.headroom().releaseAll();
-        restored.reserveFirstLoad(segment(40), true);
+        restored.reserveLoad(segment(40), true);
     }
 
     @Test
@@ -90,8 +91,8 @@ class NewCopyRoomTest {
         open("live").headroom().onServed(segment(8), 0);
         LuceneStorage copy = open("copy");
         assertRefused(copy, 25, false);
-        copy.reserveFirstLoad(segment(24), false);
-        copy.reserveFirstLoad(segment(40), true);
+        copy.reserveLoad(segment(24), false);
+        copy.reserveLoad(segment(40), true);
     }
 
     @Test
@@ -99,23 +100,25 @@ class NewCopyRoomTest {
         LuceneStorage live = open("live");
         LuceneStorage first = open("first");
         LuceneStorage second = open("second");
-        first.reserveFirstLoad(segment(30), false);
+        first.reserveLoad(segment(30), false);
         assertRefused(second, 11, false);
         assertThat(takesWrite(live, 11)).isFalse();
 
         downloadPart(first, segment(30), 4);
         assertThat(takesWrite(live, 10)).isTrue();
-        first.reserveFirstLoad(segment(30), false);
+        first.reserveLoad(segment(30), false);
         assertRefused(second, 1, false);
 
         close(first);
-        second.reserveFirstLoad(segment(26), false);
+        second.reserveLoad(segment(26), false);
     }
 
     @Test
     void aCopyThatIsRefusedKeepsNoFilesAndFetchesNoMerge() throws IOException {
         LuceneStorage copy = open("copy");
+        freeBytes.set(55 * MB);
         downloadPart(copy, segment(50), 1);
+        freeBytes.set(44 * MB);
         assertRefused(copy, 50, true);
         assertThat(copy.claimRoom(MB)).isNull();
         close(copy);
@@ -125,7 +128,7 @@ class NewCopyRoomTest {
     @Test
     void aCopyThatHasServedOrReturnsToItsFilesIsNotNew() throws IOException {
         LuceneStorage copy = open("copy");
-        copy.reserveFirstLoad(segment(40), false);
+        copy.reserveLoad(segment(40), false);
         copy.serve(
                 new CheckpointId(1, 1),
                 new CommitPoint(List.of(), new ReaderState(List.of()).encode(), new byte[0], -1, 0));
@@ -135,5 +138,40 @@ class NewCopyRoomTest {
         downloadPart(copy, segment(2), 1);
         close(copy);
         assertThat(open("copy").isNew()).isFalse();
+    }
+
+    @Test
+    void aReturningCopyClaimsWhatItStillLacks() throws IOException {
+        LuceneStorage copy = open("copy");
+        downloadPart(copy, segment(40), 10);
+        close(copy);
+        LuceneStorage returned = open("copy");
+        returned.reserveLoad(segment(40), false);
+        assertThatIOException()
+                .isThrownBy(() -> returned.reserveLoad(segment(41), true))
+                .withMessageContaining("no room for the next checkpoint");
+        assertThat(folder.resolve("copy/_0.cfs")).hasSize(10 * MB);
+    }
+
+    /** Such as a follower's, which no checkpoint has planned. */
+    @Test
+    void everyDownloadClaimsItsRoomUntilItEnds() throws IOException {
+        LuceneStorage copy = open("copy");
+        IndexFile other = new IndexFile("_1.cfs", 11 * MB, 0);
+        try (ShardStorage.Download _ = copy.download(segment(30).getFirst(), 1)) {
+            assertThatIOException().isThrownBy(() -> copy.download(other, 1)).isInstanceOf(NoRoomException.class);
+        }
+        copy.download(other, 1).close();
+        assertThat(takesWrite(copy, 40)).isTrue();
+    }
+
+    @Test
+    void aMergeThatUsesTheRoomForRewritingStopsNoWrites() throws IOException {
+        LuceneStorage live = open("live");
+        live.headroom().onServed(List.of(), -1);
+        open("other").headroom().onServed(segment(8), 0);
+        downloadPart(live, segment(16), 16);
+        assertThat(takesWrite(live, 24)).isTrue();
+        assertThat(takesWrite(live, 1)).isFalse();
     }
 }

@@ -1,5 +1,6 @@
 package io.sluice.index;
 
+import io.sluice.index.folder.Disk;
 import io.sluice.index.codec.checked.ResidentMemory;
 import io.sluice.index.folder.DiskSpace;
 import java.time.Duration;
@@ -18,7 +19,7 @@ public final class Unaudited {
     }
 
     /** The same, on a disk whose size the test decides. */
-    public static IndexResources resources(DiskSpace.Gauge disk) {
+    public static IndexResources resources(Disk disk) {
         return new IndexResources(
                 new IndexResources.Limits(1 << 20, 1 << 30, Duration.ofDays(1), 16 << 20, disk), ResidentMemory.NONE);
     }

@@ -51,6 +51,10 @@ final class ShardDisk {
         return shards.resolve(shard.toString());
     }
 
+    Path ballast() {
+        return shards.resolveSibling("ballast");
+    }
+
     Path scratch() {
         return shards.resolveSibling("scratch");
     }

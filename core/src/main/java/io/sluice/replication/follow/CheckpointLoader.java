@@ -146,11 +146,10 @@ final class CheckpointLoader {
         List<StoredFile> missing = downloader.missing(manifest.files());
         if (storage.isNew() && !missing.isEmpty()) {
             missing = unshared(missing);
-            List<IndexFile> files = missing.stream().map(StoredFile::file).toList();
-            // A new copy does not serve, so only a promotion makes it urgent.
-            node.fibers().perform(() -> storage.reserveFirstLoad(files, urgent));
+            reserve(missing, urgent);
         }
-        for (Slice slice : List.copyOf(slices.headMap(manifest.id(), true).values())) {
+
+    for (Slice slice : List.copyOf(slices.headMap(manifest.id(), true).values())) {
             List<StoredFile> inSlice = missing.stream().filter(slice::holds).toList();
             if (!inSlice.isEmpty()) downloader.unpack(inSlice, slice);
             missing.removeAll(inSlice);
@@ -158,8 +157,8 @@ final class CheckpointLoader {
         if (!missing.isEmpty()) {
             merges.handOver(missing);
             missing = unshared(downloader.missing(missing));
-            long bytes =
-                    missing.stream().mapToLong(stored -> stored.file().length()).sum();
+            if (!storage.isNew()) reserve(missing, urgent);
+            long bytes = missing.stream().mapToLong(stored -> stored.file().length()).sum();
             fetchedWhenDone = downloader.bytesFetched() + bytes;
             Priority priority =
                     !urgent ? Priority.RECOVERY : bytes <= URGENT_BYTES ? Priority.URGENT : Priority.CATCH_UP;
@@ -177,6 +176,12 @@ final class CheckpointLoader {
         servedImport = manifest.imported();
         Trace.OPEN.tookMillis(node.now() - fetchedAt);
         drop(slices.headMap(manifest.id(), true));
+    }
+
+    /** A new copy does not serve, so only a promotion makes it urgent. */
+    private void reserve(List<StoredFile> missing, boolean urgent) {
+        List<IndexFile> files = missing.stream().map(StoredFile::file).toList();
+        node.fibers().perform(() -> storage.reserveLoad(files, urgent));
     }
 
     /** A borrowed file may be on this disk already, in the folder of the shard that it came from. */

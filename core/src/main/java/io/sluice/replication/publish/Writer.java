@@ -201,6 +201,7 @@ public final class Writer {
                             items.stream().map(LogSlot.Item::payload).toList()));
         };
         Owner.Rewind rewind = claim.base().rewind();
+        if (rewind != null) node.fibers().perform(primary::beginRewind);
         if (rewind == null) claim.log().replay(step, primary::allowGap);
         else
             new Chapters(

@@ -91,14 +91,14 @@ public final class Arrival implements ArrivingInput.Gate {
     }
 
     /** It writes over nothing that a stripe has brought, since the file's checksum vouches for those bytes. */
-    void patch(FileChannel channel, long offset, byte[] bytes) throws IOException {
+    void patch(ShardFolder folder, FileChannel channel, long offset, byte[] bytes) throws IOException {
         long end = offset + bytes.length;
         for (StripeProgress stripe : stripes) {
             if (stripe.end <= offset || stripe.start >= end) continue;
             synchronized (stripe) {
                 long from = Math.max(offset, stripe.position());
                 long to = Math.min(end, stripe.end);
-                if (from < to) FileWrites.writeFully(channel, from, bytes, (int) (from - offset), (int) (to - from));
+                if (from < to) folder.write(file.name(), channel, from, bytes, (int) (from - offset), (int) (to - from));
             }
         }
         synchronized (this) {

@@ -66,13 +66,11 @@ public final class DiskRoom {
         waiters.values().forEach(waiter -> waiter.retry().run());
     }
 
-    /** One of the reasons for which merges wait. */
+    /** The latest note, or else one of the reasons for which merges wait. */
     public @Nullable String problem() {
-        return waiters.values().stream()
-                .map(Waiter::reason)
-                .sorted()
-                .findFirst()
-                .orElse(note);
+        String noted = note;
+        if (noted != null) return noted;
+        return waiters.values().stream().map(Waiter::reason).sorted().findFirst().orElse(null);
     }
 
     private synchronized void giveBack(long bytes) {

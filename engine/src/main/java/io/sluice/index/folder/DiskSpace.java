@@ -5,11 +5,7 @@ import java.nio.file.Path;
 
 /** One measurement of a file system. Both sizes are 0 if it could not be measured. */
 public record DiskSpace(long freeBytes, long totalBytes) {
-    /** Measures the file system that holds a path. It may block. */
-    @FunctionalInterface
-    public interface Gauge {
-        DiskSpace measure(Path path);
-    }
+    
 
     public static DiskSpace of(Path path) {
         File file = path.toFile();

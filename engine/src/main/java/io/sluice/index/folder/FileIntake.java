@@ -30,7 +30,7 @@ public final class FileIntake {
 
     private final ShardFolder folder;
     private final long unreadFromBytes;
-    private final LongConsumer onReceived;
+    private final DiskHeadroom.Share headroom;
     private volatile @Nullable Consumer<IOException> onLost;
 
     /** The files being checked or downloaded. */
@@ -49,10 +49,10 @@ public final class FileIntake {
 
     /**
      * @param unreadFromBytes the size from which a segment that a restart finds is used without being read first
-     * @param onReceived hears how many bytes a download has just written
+     * @param headroom where each download claims its room before it begins
      */
-    public FileIntake(ShardFolder folder, long unreadFromBytes, LongConsumer onReceived) {
-        this.onReceived = onReceived;
+    public FileIntake(ShardFolder folder, long unreadFromBytes, DiskHeadroom.Share headroom) {
+        this.headroom = headroom;
         this.unreadFromBytes = unreadFromBytes;
         this.folder = folder;
     }
@@ -169,13 +169,14 @@ public final class FileIntake {
         }
     }
 
-    /** How much is still to be downloaded of a file that is not whole. What an earlier process left is not counted. */
-    public synchronized long bytesLacking(IndexFile file) {
-        Progress earlier = paused.get(file.name());
-        if (earlier == null || !earlier.file().equals(file)) return file.length();
-        return earlier.stripes().stream()
-                .mapToLong(stripe -> stripe.end - stripe.position())
-                .sum();
+    /** How much is still to be downloaded of a file that is not whole. It may touch the disk. */
+    public long bytesLacking(IndexFile file) throws IOException {
+        synchronized (this) {
+            Progress earlier = paused.get(file.name());
+            if (earlier != null && earlier.file().equals(file)) return StripeProgress.lackingIn(earlier.stripes());
+        }
+        if (!folder.isUnproven(file.name())) return file.length();
+        return file.length() - Math.min(file.length(), StripeProgress.bytesLeftAt(folder.pathOf(file.name()), file));
     }
 
     private synchronized @Nullable Progress takePaused(String name) {
@@ -218,6 +219,7 @@ public final class FileIntake {
         private final IndexFile file;
         private final List<StripeProgress> progress;
         private final WriteBack writeBack = new WriteBack();
+        private final AtomicLong claimed;
         private volatile @Nullable Arrival arrival;
         private boolean closed;
 
@@ -225,7 +227,23 @@ public final class FileIntake {
             this.channel = channel;
             this.file = file;
             this.progress = progress;
-            record();
+            long lacking = StripeProgress.lackingIn(progress);
+            headroom.claimDownload(lacking);
+            claimed = new AtomicLong(lacking);
+            try {
+                record();
+            } catch (IOException e) {
+                endClaim();
+                throw e;
+            }
+        }
+
+        private long takeFromClaim(long bytes) {
+            return Math.min(bytes, claimed.getAndUpdate(left -> Math.max(0, left - bytes)));
+        }
+
+        private void endClaim() {
+            headroom.onDownloadEnded(claimed.getAndSet(0));
         }
 
         @Override
@@ -252,7 +270,7 @@ public final class FileIntake {
         @Override
         public void patch(long offset, byte[] bytes) throws IOException {
             folder.ensureOpen();
-            Objects.requireNonNull(arrival).patch(channel, offset, bytes);
+            Objects.requireNonNull(arrival).patch(folder, channel, offset, bytes);
         }
 
         @Override
@@ -268,6 +286,7 @@ public final class FileIntake {
         public void finish() throws IOException {
             if (closed) throw new IOException("the download of " + file.name() + " is closed");
             closed = true;
+            endClaim();
             try {
                 channel.close();
                 IndexFile received = StripeProgress.describe(file.name(), progress);
@@ -291,6 +310,7 @@ public final class FileIntake {
         public void close() throws IOException {
             if (closed) return;
             closed = true;
+            endClaim();
             try {
                 folder.unmarkArriving(file.name());
                 channel.close();
@@ -330,10 +350,10 @@ public final class FileIntake {
                 if (length > stripe.end - position) throw tooLong(file);
                 // A patch takes turns with it.
                 synchronized (stripe) {
-                    FileWrites.writeFully(channel, position, bytes, offset, length);
+                    folder.write(file.name(), channel, position, bytes, offset, length);
                     stripe.add(bytes, offset, length);
                 }
-                onReceived.accept(length);
+                headroom.onDownloaded(takeFromClaim(length));
                 if (position / RECORD_EVERY_BYTES != stripe.position() / RECORD_EVERY_BYTES) record();
                 writeBack.onWritten(channel, length);
             }

@@ -51,7 +51,7 @@ public final class ShardFolder {
 
     private final Path path;
     private final Executor releaser;
-    private final DiskSpace.Gauge gauge;
+    private final Disk disk;
     private final MMapDirectory mapped;
     private final MMapDirectory mappedAtRandom;
     private final NIOFSDirectory unmapped;
@@ -63,11 +63,12 @@ public final class ShardFolder {
 
     private final Map<String, Integer> pins = new HashMap<>();
     private final Set<String> kept = new HashSet<>();
+    private final FileSizes sizes = new FileSizes();
     private volatile boolean closed;
 
-    public ShardFolder(Path path, Executor releaser, ResidentMemory resident, DiskSpace.Gauge gauge)
+    public ShardFolder(Path path, Executor releaser, ResidentMemory resident, Disk disk)
             throws IOException {
-        this.gauge = gauge;
+        this.disk = disk;
         this.resident = resident;
         this.path = path;
         this.releaser = releaser;
@@ -105,7 +106,23 @@ public final class ShardFolder {
 
     /** It touches the disk. */
     public DiskSpace space() {
-        return gauge.measure(path);
+        return disk.measure(path);
+    }
+
+    /** Every byte of its files comes through here. Any thread may call it. */
+    public void write(String name, FileChannel file, long position, byte[] bytes, int offset, int length) throws IOException {
+        disk.write(file, position, bytes, offset, length);
+        sizes.add(name, length);
+    }
+
+    /** About what the files take that it has written or found whole. */
+    public long storedBytes() {
+        return sizes.total();
+    }
+
+    /** The listener hears of each change to that. It must not block. */
+    void watchSize(Runnable listener) {
+        sizes.watch(listener);
     }
 
     public synchronized boolean isEmpty() {
@@ -223,6 +240,7 @@ public final class ShardFolder {
         if (arrival != null) arriving.add(file.name());
         WholeFile before = whole.put(file.name(), added);
         if (arrival == null) arriving.remove(file.name());
+        if (arrival == null) sizes.set(file.name(), file.length());
         added.needsChecksum = before != null && before.isArriving() && before.needsChecksum;
         return added;
     }
@@ -309,6 +327,7 @@ public final class ShardFolder {
     /** Deletes a file whoever holds it. Readers that have it open are not disturbed. */
     public synchronized void discard(String name) {
         unmarkArriving(name);
+        sizes.set(name, 0);
         WholeFile removed = whole.remove(name);
         if ((!unproven.remove(name) && removed == null) || closed) return;
         Path file = pathOf(name);

@@ -45,6 +45,21 @@ final class StripeProgress {
         return stripes.stream().map(stripe -> stripe.range).toList();
     }
 
+    static long lackingIn(List<StripeProgress> stripes) {
+        return stripes.stream().mapToLong(stripe -> stripe.end - stripe.position()).sum();
+    }
+
+    /** How much an earlier process has downloaded. What came in stages counts as nothing, since only the file's end tells their ranges. */
+    static long bytesLeftAt(Path path, IndexFile file) throws IOException {
+        if (!Files.exists(recordOf(path))) return path.toFile().length();
+        ByteBuffer record = ByteBuffer.wrap(Files.readAllBytes(recordOf(path)));
+        if (record.limit() == 0 || record.limit() % Long.BYTES != 0) return 0;
+        long bytes = 0;
+        for (FileRange range : new FileRange(0, file.length(), 0).split(record.limit() / Long.BYTES))
+            bytes += Math.clamp(record.getLong(), range.start(), range.end()) - range.start();
+        return bytes;
+    }
+
     /** Whether a download that was divided otherwise has left bytes there. */
     static boolean wasBegunOtherwise(Path path, List<FileRange> ranges) throws IOException {
         Path record = recordOf(path);

@@ -109,10 +109,11 @@ final class Amender {
         return new AmendedReader(merging, amendments);
     }
 
-    /** For the merge's thread, just before its segment enters the index. */
-    void carryAhead(SegmentReader merged, List<SegmentReader> sources, BooleanSupplier aborted) throws IOException {
+    /** For the merge's thread, just before its segment enters the index. Returns about how many bytes their rows take. */
+    long carryAhead(SegmentReader merged, List<SegmentReader> sources, BooleanSupplier aborted) throws IOException {
         HeadStart start = HeadStart.of(merged, sources, folded, this::bySegment, aborted);
         if (!start.amendments().isEmpty()) headStarts.put(merged.getSegmentName(), start);
+        return start.amendments().heapBytes();
     }
 
     void onMergeDropped(String segment) {

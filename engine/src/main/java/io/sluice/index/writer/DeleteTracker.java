@@ -29,7 +29,7 @@ final class DeleteTracker {
     /** Segments of one size come due together. Past this, the rest wait for the next checkpoint. */
     private static final int BITMAP_BYTES_PER_CAPTURE = 256 << 10;
 
-    private final Directory directory;
+    private final WriterDirectory directory;
     private Map<String, Tracked> tracked = new HashMap<>();
     private long nextBitmapNumber;
 
@@ -37,7 +37,7 @@ final class DeleteTracker {
     private record Tracked(
             ReaderState.Segment state, @Nullable Bits live, long deltaBytesSent) {}
 
-    DeleteTracker(Directory directory, long term, List<LiveSegment> base) {
+    DeleteTracker(WriterDirectory directory, long term, List<LiveSegment> base) {
         this.directory = directory;
         this.nextBitmapNumber = SegmentFiles.firstNumber(term);
         for (LiveSegment segment : base) {
@@ -58,7 +58,7 @@ final class DeleteTracker {
             int delta = current.state().delta().length;
             boolean due = delta > TINY_DELTA_BYTES && current.deltaBytesSent() > size + FILE_COST_BYTES;
             if (due && (bitmapBytes < BITMAP_BYTES_PER_CAPTURE || delta >= size)) {
-                current = withNewBitmap(segment);
+                current = withBitmapIfRoom(segment, current);
                 bitmapBytes += size;
             }
             next.put(segment.getSegmentName(), current);
@@ -101,11 +101,16 @@ final class DeleteTracker {
         return all;
     }
 
-    private Tracked withNewBitmap(SegmentReader segment) throws IOException {
-        String name = SegmentFiles.bitmap(segment.getSegmentName(), nextBitmapNumber++);
+    /** On a full disk the delta goes on growing. */
+    private Tracked withBitmapIfRoom(SegmentReader segment, Tracked without) throws IOException {
         byte[] content = DeleteBitmap.encode(segment.getLiveDocs(), segment.numDeletedDocs());
+        Runnable giveRoomBack = directory.claim(content.length);
+        if (giveRoomBack == null) return without;
+        String name = SegmentFiles.bitmap(segment.getSegmentName(), nextBitmapNumber++);
         try (IndexOutput out = directory.createOutput(name, IOContext.DEFAULT)) {
             out.writeBytes(content, content.length);
+        } finally {
+            giveRoomBack.run();
         }
         var state = ReaderState.Segment.asWritten(segment.getSegmentName())
                 .withDeletes(segment.numDeletedDocs(), name, new byte[0]);

@@ -1,5 +1,6 @@
 package io.sluice.index.writer;
 
+import org.jspecify.annotations.Nullable;
 import io.sluice.index.codec.checked.NotedBlocks;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.shard.IndexFile;
@@ -51,6 +52,11 @@ public final class MarkerFiles {
         }
         take(name);
         return name;
+    }
+
+    /** As {@link WriterDirectory#claim}. */
+    public @Nullable Runnable claim(long bytes) {
+        return directory.claim(bytes);
     }
 
     private void take(String name) throws IOException {

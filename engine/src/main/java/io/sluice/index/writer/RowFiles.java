@@ -29,13 +29,13 @@ final class RowFiles {
 
     private static final Shipped NOTHING = new Shipped(Amended.NONE, 0);
 
-    private final Directory directory;
+    private final WriterDirectory directory;
     private Map<String, Shipped> shipped = new HashMap<>();
     private long nextNumber;
 
     private record Shipped(Amended state, long recentBytesSent) {}
 
-    RowFiles(Directory directory, long term, List<LiveSegment> base) {
+    RowFiles(WriterDirectory directory, long term, List<LiveSegment> base) {
         this.directory = directory;
         this.nextNumber = SegmentFiles.firstNumber(term);
         for (LiveSegment segment : base)
@@ -72,40 +72,45 @@ final class RowFiles {
         List<RowFile> kept = new ArrayList<>(files);
         for (int from = 0; from < seqNos.length; from += RowFilePolicy.MAX_ROWS) {
             int to = Math.min(seqNos.length, from + RowFilePolicy.MAX_ROWS);
-            replace(segment, kept, RowFilePolicy.firstToJoin(kept, to - from), kept.size(), seqNos[to - 1], amendments);
+            int first = RowFilePolicy.firstToJoin(kept, to - from);
+            if (first == kept.size() || !replace(segment, kept, first, kept.size(), seqNos[to - 1], amendments))
+                replace(segment, kept, kept.size(), kept.size(), seqNos[to - 1], amendments);
         }
         while (RowFilePolicy.isWasteful(kept, amendments.count())) {
             RowFilePolicy.Span span = RowFilePolicy.toClean(
                     kept,
                     amendments.countRows(
                             kept.stream().mapToLong(RowFile::throughSeqNo).toArray()));
-            replace(
-                    segment,
-                    kept,
-                    span.from(),
-                    span.to(),
-                    kept.get(span.to() - 1).throughSeqNo(),
-                    amendments);
+            long through = kept.get(span.to() - 1).throughSeqNo();
+            if (!replace(segment, kept, span.from(), span.to(), through, amendments)) break;
         }
         return new Shipped(new Amended(amendments.count(), amendments.lastSeqNo(), List.copyOf(kept), new byte[0]), 0);
     }
 
-    /** Puts one file in the place of some, with those rows of their range that no later row has replaced. */
-    private void replace(
-            String segment, List<RowFile> files, int from, int to, long throughSeqNo, Amendments amendments)
+    /**
+     * Puts one file in the place of some, with those rows of their range that no later row has replaced. New rows alone have their room.
+     * False if older ones have none to be written again, and nothing has then changed.
+     */
+    private boolean replace(String segment, List<RowFile> files, int from, int to, long throughSeqNo, Amendments amendments)
             throws IOException {
-        List<Row> rows =
-                amendments.rowsBetween(from == 0 ? -1 : files.get(from - 1).throughSeqNo(), throughSeqNo);
-        List<RowFile> replaced = files.subList(from, to);
-        delete(replaced);
-        replaced.clear();
-        if (rows.isEmpty()) return;
-        String name = SegmentFiles.rows(segment, nextNumber++);
+        List<Row> rows = amendments.rowsBetween(from == 0 ? -1 : files.get(from - 1).throughSeqNo(), throughSeqNo);
         byte[] content = Row.encodeAll(rows);
-        try (IndexOutput out = directory.createOutput(name, IOContext.DEFAULT)) {
-            out.writeBytes(content, content.length);
+        Runnable giveRoomBack = from == to ? () -> {} : directory.claim(content.length);
+        if (giveRoomBack == null) return false;
+        try {
+            List<RowFile> replaced = files.subList(from, to);
+            delete(replaced);
+            replaced.clear();
+            if (rows.isEmpty()) return true;
+            String name = SegmentFiles.rows(segment, nextNumber++);
+            try (IndexOutput out = directory.createOutput(name, IOContext.DEFAULT)) {
+                out.writeBytes(content, content.length);
+            }
+            files.add(from, new RowFile(name, rows.size(), throughSeqNo));
+            return true;
+        } finally {
+            giveRoomBack.run();
         }
-        files.add(from, new RowFile(name, rows.size(), throughSeqNo));
     }
 
     private void delete(List<RowFile> files) throws IOException {

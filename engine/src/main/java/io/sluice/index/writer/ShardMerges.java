@@ -1,5 +1,6 @@
 package io.sluice.index.writer;
 
+import io.sluice.index.folder.DiskHeadroom;
 import io.sluice.error.Failures;
 import io.sluice.index.codec.stored.DictionaryFiles;
 import io.sluice.index.folder.SegmentFiles;
@@ -35,6 +36,9 @@ import org.slf4j.LoggerFactory;
 final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReaderWarmer {
     private static final Logger LOG = LoggerFactory.getLogger(ShardMerges.class);
     private static final long CHECK_ROOM_EVERY_BYTES = 4 << 20;
+    /** The ballast's cushion covers so few. */
+    private static final long SLIGHT_ROW_BYTES = 16 << 10;
+
     private static final ThreadLocal<Job> RUNNING_HERE = new ThreadLocal<>();
 
     final LearnedOrder order = new LearnedOrder(LearnedOrder.LEAST_SHARD_DOCS);
@@ -101,7 +105,11 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
         filters.onMerged(segment);
         order.learnFrom(segment);
         if (job.needsAdmission) awaitAdmission(job, segment, files);
-        job.merge.carryAmendmentsTo(segment);
+        long rowBytes = job.merge.carryAmendmentsTo(segment);
+        if (rowBytes < SLIGHT_ROW_BYTES || job.merge.isAborted()) return;
+        if (home.headroom().tryReserve(rowBytes, DiskHeadroom.Use.DELETE) == null)
+            home.headroom().releaseOnceCaptured(rowBytes);
+        else room.onWriteFailed(job.merge, new IOException("the changes made meanwhile do not fit the disk"));
     }
 
     private void awaitAdmission(Job job, SegmentReader segment, List<IndexFile> files) {
@@ -213,8 +221,8 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
             return amender.foldInto((SegmentReader) segment);
         }
 
-        void carryAmendmentsTo(SegmentReader merged) throws IOException {
-            amender.carryAhead(merged, sources, this::isAborted);
+        long carryAmendmentsTo(SegmentReader merged) throws IOException {
+            return amender.carryAhead(merged, sources, this::isAborted);
         }
 
         @Override

@@ -88,7 +88,7 @@ public final class ShardWriter implements Closeable {
             throws IOException {
         this.cores = home.cores();
         this.unflushed = cores.memory().nextSegment();
-        this.directory = new WriterDirectory(home.folder());
+        this.directory = new WriterDirectory(home.folder(), home.headroom());
         this.captures = new Captures(home.folder(), directory, term, base.segments());
         this.markerFiles = new MarkerFiles(directory, term);
         this.amender = new Amender(base.segments());

@@ -1,6 +1,5 @@
 package io.sluice.index.writer;
 
-import io.sluice.index.folder.FileWrites;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.index.folder.WriteBack;
 import io.sluice.shard.IndexFile;
@@ -78,7 +77,7 @@ final class SpillingOutput extends IndexOutput {
     private void spill() throws IOException {
         directory.write(buffered, () -> {
             if (channel == null) channel = directory.createOnDisk(getName());
-            FileWrites.writeFully(channel, spilled, buffer, 0, buffered);
+            directory.folder.write(getName(), channel, spilled, buffer, 0, buffered);
             writeBack.onWritten(channel, buffered);
         });
         updateLuceneChecksum();

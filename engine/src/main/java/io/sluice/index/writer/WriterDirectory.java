@@ -1,5 +1,7 @@
 package io.sluice.index.writer;
 
+import org.jspecify.annotations.Nullable;
+import io.sluice.index.folder.DiskHeadroom;
 import io.sluice.index.codec.checked.ResidentMemory;
 import io.sluice.index.folder.FolderDirectory;
 import io.sluice.index.folder.SegmentFiles;
@@ -46,14 +48,25 @@ final class WriterDirectory extends FolderDirectory {
         IOException onWriteFailed(IOException cause);
     }
 
+    private final DiskHeadroom.Share headroom;
     private final Set<String> pinned = ConcurrentHashMap.newKeySet();
     private final Map<String, byte[]> inMemory = new ConcurrentHashMap<>();
     private final Map<String, IndexInput> segments = new ConcurrentHashMap<>();
     private final AtomicLong nextTemporary = new AtomicLong();
     private volatile boolean abandoned;
 
-    WriterDirectory(ShardFolder folder) {
+    WriterDirectory(ShardFolder folder, DiskHeadroom.Share headroom) {
         super(folder);
+        this.headroom = headroom;
+    }
+
+    /**
+     * Claims room for a file that no write has paid for, such as one that joins others, until the result is run. Null if there is none,
+     * and the caller then does without the file.
+     */
+    @Nullable
+    Runnable claim(long bytes) {
+        return headroom.tryReserve(bytes, DiskHeadroom.Use.DELETE) == null ? () -> headroom.release(bytes) : null;
     }
 
     /** Does the work, and tells the listener before each file that it creates. Other threads' files do not count. */
@@ -93,11 +106,11 @@ final class WriterDirectory extends FolderDirectory {
         abandoned = true;
     }
 
-    /** Every write to the disk goes through here. */
+    /** Every write to the disk goes through here. A merge has claimed its own room, and any other draws on what its batches have. */
     void write(int bytes, IORunnable write) throws IOException {
         if (abandoned) throw new MergePolicy.MergeAbortedException("the writer is closing");
         if (!MERGING.isBound()) {
-            write.run();
+            headroom.spend(bytes, write);
             return;
         }
         try {

@@ -47,10 +47,10 @@ final class Batch {
     private static final long MAX_GROWTH_WITH_NEW_FIELDS = 3 << 20;
 
     /** What a delete marker or a row of edits takes on disk beside its id, as a rule. */
-    private static final int DISK_BYTES_FOR_ANY_WRITE = 64;
+    static final int DISK_BYTES_FOR_ANY_WRITE = 64;
 
     /** A flush writes its files, and then copies them into one. */
-    private static final int DISK_COPIES = 2;
+    static final int DISK_COPIES = 2;
 
     private static final Logger LOG = LoggerFactory.getLogger(Batch.class);
 
@@ -253,7 +253,8 @@ final class Batch {
 
     private boolean mayGrow(int position, @Nullable Decision decision) {
         return switch (decision) {
-            case Decision.Write write -> write.source() != null;
+            // A delete that finds nothing leaves a marker, and frees nothing.
+            case Decision.Write write -> write.source() != null || (write.findsNothing() && space.hasManyMarkers());
             case Decision.Amend _, Decision.NeedsMapping _ -> true;
             case Decision.Answer _, Decision.Unfit _ -> false;
             case null -> !(operations.get(position).action() instanceof Operation.Delete);

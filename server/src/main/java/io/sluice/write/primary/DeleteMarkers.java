@@ -137,17 +137,31 @@ final class DeleteMarkers {
         if (recentBytes > MAX_RECENT_BYTES) fileRecent();
     }
 
-    /** The new file takes in the newest files that are no larger, so each marker is rewritten only a few times. */
+    /**
+     * The new file takes in the newest files that are no larger, so each marker is rewritten only a few times. The served checkpoint still
+     * has those, so that needs room, and is left for later if there is none.
+     */
     private void fileRecent() throws IOException {
+        int kept = tables.size();
+        long bytes = 2L * recentBytes;
+        for (; kept > 0; kept--) {
+            long older = tables.get(kept - 1).bytes();
+            if (older > bytes || older + bytes > MAX_FILE_BYTES) break;
+            bytes += older;
+        }
+        Runnable giveRoomBack = kept == tables.size() ? null : files().claim(bytes);
+        try {
+            fileRecent(giveRoomBack == null ? tables.size() : kept);
+        } finally {
+            if (giveRoomBack != null) giveRoomBack.run();
+        }
+    }
+
+    /** With all but so many of the files. */
+    private void fileRecent(int kept) throws IOException {
         List<Iterator<Marker>> sources = new ArrayList<>();
         sources.add(recent.values().stream().sorted(Marker.ORDER).iterator());
-        int kept = tables.size();
-        for (long bytes = 2L * recentBytes; kept > 0; kept--) {
-            MarkerTable older = tables.get(kept - 1);
-            if (older.bytes() > bytes || older.bytes() + bytes > MAX_FILE_BYTES) break;
-            bytes += older.bytes();
-            sources.add(older.inOrder());
-        }
+        tables.subList(kept, tables.size()).forEach(older -> sources.add(older.inOrder()));
         long newestMillis = recent.lastEntry().getValue().madeMillis();
         String name = files().write(out -> MarkerTable.write(sources, droppedBefore(newestMillis), out));
         while (tables.size() > kept) drop(kept);

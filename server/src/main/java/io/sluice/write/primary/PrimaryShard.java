@@ -63,6 +63,7 @@ final class PrimaryShard implements Primary {
     private final ShardDocuments documents;
     private final WriteLedger ledger;
     private final ShardSpace space;
+    private final ReplayDisk replayDisk;
     private final WriteLoadDetector writeLoad = new WriteLoadDetector();
     private final WriteTimes writeTimes;
     private final HeldChoices choices;
@@ -116,6 +117,7 @@ final class PrimaryShard implements Primary {
                 new ShardDocuments(writer, () -> host.helpers().forShard(writeLoad.isBusy()), host.memory()::fedBytes);
         this.ledger = ledger;
         this.space = new ShardSpace(storage, writer);
+        this.replayDisk = new ReplayDisk(storage, documents);
         this.hold = host.mappings().switchHold(host.scheduler());
         this.choices = new HeldChoices(host.budget(), host.scheduler());
         this.writeTimes = new WriteTimes(host.scheduler().millis(), new SendTimeClock(host.scheduler())::aheadMillis);
@@ -148,8 +150,13 @@ final class PrimaryShard implements Primary {
 
     @Override
     public void replay(List<byte[]> records) throws IOException {
-        Replay.run(records, host.mappings(), documents, ledger, host.memory(), host.budget(), now());
+        Replay.run(records, host.mappings(), documents, ledger, host.memory(), host.budget(), replayDisk, now());
         maxSeqNo = ledger.maxSeqNo();
+    }
+
+    @Override
+    public void beginRewind() throws IOException {
+        replayDisk.beginRewind();
     }
 
     @Override
@@ -551,6 +558,7 @@ final class PrimaryShard implements Primary {
             byte[] writerState = ledger.writerState(now());
             long lastSeqNo = ledger.maxSeqNo();
             writeTimes.onCaptured(lastSeqNo);
+            replayDisk.keepUntilServed(lastSeqNo);
             long mappingVersion = ledger.mappingVersion();
             ShardWriter.Capture files = writer.markerFiles().alongWith(() -> documents.capture(this::unlockIfHeld));
             return new Capture(
@@ -588,6 +596,7 @@ final class PrimaryShard implements Primary {
         stop();
         choices.close();
         host.memory().remove(documents);
+        replayDisk.keepUntilServed(Long.MAX_VALUE);
         storage.headroom().releaseAll();
         writer.close();
     }

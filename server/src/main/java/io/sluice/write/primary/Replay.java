@@ -33,6 +33,9 @@ final class Replay {
     private static final int GROUPS_FOR_A_THREAD = 8;
     private static final int BYTES_AT_ONCE = 8 << 20;
 
+    /** On a short disk it goes in smaller pieces, each flushed, down to this. */
+    private static final int LEAST_BYTES_AT_ONCE = 128 << 10;
+
     private static final class Step {
         final Logged write;
         final Mappings.Versioned mapping;
@@ -58,6 +61,7 @@ final class Replay {
             WriteLedger ledger,
             PrimaryMemory memory,
             MemoryBudget budget,
+            ReplayDisk disk,
             long nowMillis)
             throws IOException {
         long inBase = ledger.lastRecord();
@@ -73,7 +77,7 @@ final class Replay {
             for (Logged write : record.written()) {
                 if (!write.scope().isDocument()) continue;
                 if (ledger.hasGap() && write.edits() != null) {
-                    apply(steps, documents, memory, budget);
+                    applyInRoom(steps, documents, memory, budget, disk);
                     steps.clear();
                     if (!followsItsDocument(write.document().id(), write.edits(), documents)) continue;
                 }
@@ -82,11 +86,11 @@ final class Replay {
             // Release 0.1.0 could put 64 MB in one slot, which is too much to take up at once.
             stepBytes += bytes.length;
             if (stepBytes < BYTES_AT_ONCE) continue;
-            apply(steps, documents, memory, budget);
+            applyInRoom(steps, documents, memory, budget, disk);
             steps.clear();
             stepBytes = 0;
         }
-        apply(steps, documents, memory, budget);
+        applyInRoom(steps, documents, memory, budget, disk);
     }
 
     /** Edits that were made to a lost version of a document are lost with it. On another they would give one that never was. */
@@ -110,6 +114,22 @@ final class Replay {
             LOG.warn("a log record's definition cannot be used, so the newest takes its place: {}", e.reason());
             return null;
         }
+    }
+
+    private static void applyInRoom(
+            List<Step> steps, ShardDocuments documents, PrimaryMemory memory, MemoryBudget budget, ReplayDisk disk)
+            throws IOException {
+        long bytes = steps.stream()
+                .map(step -> step.write.document())
+                .mapToLong(document -> Batch.DISK_BYTES_FOR_ANY_WRITE + document.id().length() + document.sourceBytes())
+                .sum();
+        if (steps.isEmpty() || disk.tryCover(bytes)) {
+            apply(steps, documents, memory, budget);
+            return;
+        }
+        if (steps.size() == 1 || bytes <= LEAST_BYTES_AT_ONCE) throw disk.refusalOf(bytes);
+        applyInRoom(steps.subList(0, steps.size() / 2), documents, memory, budget, disk);
+        applyInRoom(steps.subList(steps.size() / 2, steps.size()), documents, memory, budget, disk);
     }
 
     private static void apply(List<Step> steps, ShardDocuments documents, PrimaryMemory memory, MemoryBudget budget)
