@@ -122,6 +122,7 @@ final class Node {
         String httpUrl = (security == null ? "http://" : "https://") + options.advertisedHost() + ":" + options.port;
         ShardDisk disk = new ShardDisk(options.directory);
         IndexResources resources = new IndexResources(ledger);
+        resources.headroom().keepBallastIn(disk.ballast());
         S3Settings store = options.store.toSettings(options.name, security);
         SlowStart slowStart = new SlowStart(options.slowStart);
         warmUp = new WarmUp(
