@@ -65,7 +65,6 @@ The runs differ by a quarter among themselves, so they show no cost, and could n
 
 A user loses the reserve's part of the disk. A large merge can take a nearly full disk below the reserve while it runs, and writes then get a 429 until it ends.
 
-## What is left
+## Later
 
-- If something else fills a lone node's disk to the last byte while writes are unflushed, its shards have no primary until there is room.
-- Nothing moves copies off a node whose disk is nearly full. Health asks the operator to.
+[Claims that hold](claims-that-hold.md) took up the ballast after all, and made every other writer claim its room.

@@ -18,6 +18,6 @@
 
 **Cost.** A new copy measures the disk once, and fetches no merge ahead until its first checkpoint is loaded. A restore that only just fits stops its node's writes with a 429, as any full disk does.
 
-**What is left.** A copy that finds files in its folder is not checked. That includes a first download that a restart interrupted, which did fit when it began.
+**What is left.** A copy that finds files in its folder is not checked. That includes a first download that a restart interrupted, which did fit when it began. [A later fix](returning-copy-fills-disk.md) closed that.
 
 **Tests.** `NewCopyRoomTest` and `OversizedRestoreIT`.

@@ -67,7 +67,8 @@ final class Attempt<T> {
     }
 
     private @Nullable CompletableFuture<T> runInTurn(long patience, @Nullable Long pacedSince, TimedOutTry<T> overdue) {
-        sender.budget().acquire(sender.priority(), sender.transfer().number, storeRequest.requests(), sender::checkWanted);
+        sender.budget()
+                .acquire(sender.priority(), sender.transfer().number, storeRequest.requests(), sender::checkWanted);
         try {
             // Hot keys go round in turn. If the oldest kept its place, it would take every turn.
             if (hot) pace.awaitTurn(true, fibers.millis(), sender::checkWanted);

@@ -36,7 +36,15 @@ public final class Bucket {
         BlobStore store = clients.apply(priority);
         return new Requests(
                 fibers,
-                new Sender(fibers, store, budget, health, priority, new Transfer(jobs.incrementAndGet()), wanted, RetryLimit.NEVER),
+                new Sender(
+                        fibers,
+                        store,
+                        budget,
+                        health,
+                        priority,
+                        new Transfer(jobs.incrementAndGet()),
+                        wanted,
+                        RetryLimit.NEVER),
                 partBytes,
                 null);
     }

@@ -1,6 +1,7 @@
 package io.sluice.blob;
 
 import java.util.function.Function;
+
 /** A request's run of failed tries, which ends when the request does. For fibers only. */
 public final class FailureStreak implements AutoCloseable {
     /** A busy store lets a request through well within this. */

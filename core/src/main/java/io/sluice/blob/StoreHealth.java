@@ -159,8 +159,7 @@ public final class StoreHealth {
 
     /** Whether requests for that key keep failing. */
     public boolean isFailing(String key) {
-        return streaks.stream()
-                .anyMatch(streak -> streak.storeRequest().key().equals(key) && isFailingNow(streak));
+        return streaks.stream().anyMatch(streak -> streak.storeRequest().key().equals(key) && isFailingNow(streak));
     }
 
     /** The same for any key. */

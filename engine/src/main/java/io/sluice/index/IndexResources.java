@@ -1,8 +1,8 @@
 package io.sluice.index;
 
-import io.sluice.index.folder.Disk;
 import io.sluice.capacity.LowPriority;
 import io.sluice.index.codec.checked.ResidentMemory;
+import io.sluice.index.folder.Disk;
 import io.sluice.index.folder.DiskHeadroom;
 import io.sluice.index.folder.DiskRoom;
 import io.sluice.index.folder.DiskSpace;
@@ -198,12 +198,7 @@ public final class IndexResources implements AutoCloseable {
      * @param pagedInBytes segments of this size or more are read into memory ahead of a copy's first searches
      * @param unreadFromBytes segments of this size or more are served after a restart without being read first
      */
-    record Limits(
-            long pagedInBytes,
-            long maxSegmentBytes,
-            Duration auditInterval,
-            long unreadFromBytes,
-            Disk disk) {
+    record Limits(long pagedInBytes, long maxSegmentBytes, Duration auditInterval, long unreadFromBytes, Disk disk) {
         Limits(long pagedInBytes, long maxSegmentBytes, Duration auditInterval, long unreadFromBytes) {
             this(pagedInBytes, maxSegmentBytes, auditInterval, unreadFromBytes, DiskSpace::of);
         }

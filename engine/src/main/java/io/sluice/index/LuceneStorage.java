@@ -1,6 +1,5 @@
 package io.sluice.index;
 
-import io.sluice.shard.NoRoomException;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.id.CheckpointId;
 import io.sluice.index.folder.DiskHeadroom;
@@ -19,6 +18,7 @@ import io.sluice.load.DiskReserve;
 import io.sluice.shard.CommitPoint;
 import io.sluice.shard.Crowding;
 import io.sluice.shard.IndexFile;
+import io.sluice.shard.NoRoomException;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.ReplicaDisk;
 import io.sluice.shard.ShardStorage;

@@ -1,6 +1,5 @@
 package io.sluice.index;
 
-import io.sluice.shard.NoRoomException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -10,6 +9,7 @@ import io.sluice.index.folder.DiskSpace;
 import io.sluice.index.reader.ReaderState;
 import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
+import io.sluice.shard.NoRoomException;
 import io.sluice.shard.ShardStorage;
 import java.io.Closeable;
 import java.io.IOException;

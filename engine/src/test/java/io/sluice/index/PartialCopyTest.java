@@ -1,14 +1,14 @@
 package io.sluice.index;
 
-import io.sluice.index.writer.MergeStats;
-import io.sluice.index.folder.DiskSpace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.binary.CorruptDataException;
 import io.sluice.id.CheckpointId;
 import io.sluice.index.folder.Arrival;
+import io.sluice.index.folder.DiskSpace;
 import io.sluice.index.folder.NotHereYetException;
+import io.sluice.index.writer.MergeStats;
 import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;

@@ -1,8 +1,7 @@
 package io.sluice.index;
 
-import io.sluice.index.folder.Disk;
 import io.sluice.index.codec.checked.ResidentMemory;
-import io.sluice.index.folder.DiskSpace;
+import io.sluice.index.folder.Disk;
 import java.time.Duration;
 
 /** For tests in which only a read may find damage. */

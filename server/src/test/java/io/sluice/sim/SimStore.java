@@ -86,11 +86,13 @@ public final class SimStore implements BlobStore {
 
     @Override
     public CompletableFuture<Void> read(String key, long offset, long length, Sink sink) {
-        CompletableFuture<byte[]> read = request(20, () -> bucket.get(unlessRefused(key)).bytes());
-        if (faults.crawling.test(key)) read = read.thenCompose(bytes -> process.supply(() -> {
-            process.sleep(10_000);
-            return bytes;
-        }));
+        CompletableFuture<byte[]> read =
+                request(20, () -> bucket.get(unlessRefused(key)).bytes());
+        if (faults.crawling.test(key))
+            read = read.thenCompose(bytes -> process.supply(() -> {
+                process.sleep(10_000);
+                return bytes;
+            }));
         return read.thenAccept(bytes -> {
             if (offset + length > bytes.length) throw SimBucket.failure(Kind.REFUSED, "a range past the end of " + key);
             int count = (int) (world.chance(faults.rate) ? world.random().nextLong(length + 1) : length);

@@ -1,6 +1,5 @@
 package io.sluice.sim;
 
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.blob.BlobStore;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -95,7 +95,8 @@ final class StuckWorkTest {
         absent.clear();
         assign(ITEMS, primary, 0, replica, spare);
         assertThat(world.runUntil(merge::isDone, 20_000)).isTrue();
-        assertThat(storage(replica).has(entry().merges().getFirst().getFirst().file())).isTrue();
+        assertThat(storage(replica).has(entry().merges().getFirst().getFirst().file()))
+                .isTrue();
     }
 
     /** Its 24 stripes share two streams, so each fails in the hiccup, and most then wait for minutes. */
@@ -119,7 +120,8 @@ final class StuckWorkTest {
         world.runFor(15_000);
         assertThat(health.lastingTroubles()).isEmpty();
         assertThat(world.runUntil(merge::isDone, 200_000)).isTrue();
-        assertThat(storage(replica).has(entry().merges().getFirst().getFirst().file())).isTrue();
+        assertThat(storage(replica).has(entry().merges().getFirst().getFirst().file()))
+                .isTrue();
     }
 
     @Test

@@ -149,7 +149,7 @@ final class CheckpointLoader {
             reserve(missing, urgent);
         }
 
-    for (Slice slice : List.copyOf(slices.headMap(manifest.id(), true).values())) {
+        for (Slice slice : List.copyOf(slices.headMap(manifest.id(), true).values())) {
             List<StoredFile> inSlice = missing.stream().filter(slice::holds).toList();
             if (!inSlice.isEmpty()) downloader.unpack(inSlice, slice);
             missing.removeAll(inSlice);
@@ -158,7 +158,8 @@ final class CheckpointLoader {
             merges.handOver(missing);
             missing = unshared(downloader.missing(missing));
             if (!storage.isNew()) reserve(missing, urgent);
-            long bytes = missing.stream().mapToLong(stored -> stored.file().length()).sum();
+            long bytes =
+                    missing.stream().mapToLong(stored -> stored.file().length()).sum();
             fetchedWhenDone = downloader.bytesFetched() + bytes;
             Priority priority =
                     !urgent ? Priority.RECOVERY : bytes <= URGENT_BYTES ? Priority.URGENT : Priority.CATCH_UP;

@@ -1,6 +1,5 @@
 package io.sluice.replication.follow;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Requests;
 import io.sluice.format.StoredFile;
@@ -17,6 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Brings files from the bucket, or from a slice in memory, to one shard's disk. */
 final class Downloader {
@@ -34,7 +34,8 @@ final class Downloader {
         this(node.fibers(), node.memory(), node.bucket(), storage, null);
     }
 
-    private Downloader(Fibers fibers, MemoryBudget memory, Bucket bucket, ShardStorage storage, @Nullable Downloader whole) {
+    private Downloader(
+            Fibers fibers, MemoryBudget memory, Bucket bucket, ShardStorage storage, @Nullable Downloader whole) {
         this.fibers = fibers;
         this.memory = memory;
         this.bucket = bucket;

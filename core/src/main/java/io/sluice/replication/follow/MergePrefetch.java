@@ -1,6 +1,5 @@
 package io.sluice.replication.follow;
 
-import io.sluice.blob.Requests;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.Priority;

@@ -26,7 +26,8 @@ final class MergeWaitTest {
         assertThat(at(STUCK_MILLIS - 1, fetching(0))).isEqualTo(Verdict.WAIT);
         assertThat(at(STUCK_MILLIS, fetching(0))).isEqualTo(Verdict.PROBE);
         wait.onProbed();
-        for (long now = HOUR; now < 24 * HOUR; now += HOUR) assertThat(at(now, fetching(0))).isEqualTo(Verdict.READ_BACK);
+        for (long now = HOUR; now < 24 * HOUR; now += HOUR)
+            assertThat(at(now, fetching(0))).isEqualTo(Verdict.READ_BACK);
         wait.onReadBack();
         assertThat(at(24 * HOUR, fetching(0))).isEqualTo(Verdict.ADMIT);
     }

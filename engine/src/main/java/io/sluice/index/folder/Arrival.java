@@ -98,7 +98,8 @@ public final class Arrival implements ArrivingInput.Gate {
             synchronized (stripe) {
                 long from = Math.max(offset, stripe.position());
                 long to = Math.min(end, stripe.end);
-                if (from < to) folder.write(file.name(), channel, from, bytes, (int) (from - offset), (int) (to - from));
+                if (from < to)
+                    folder.write(file.name(), channel, from, bytes, (int) (from - offset), (int) (to - from));
             }
         }
         synchronized (this) {

@@ -1,9 +1,9 @@
 package io.sluice.index.folder;
 
-import io.sluice.shard.NoRoomException;
 import io.sluice.load.DiskReserve;
 import io.sluice.shard.Crowding;
 import io.sluice.shard.IndexFile;
+import io.sluice.shard.NoRoomException;
 import io.sluice.shard.ReplicaDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -409,14 +409,13 @@ public final class DiskHeadroom {
             return bytes == 0 || shortage == null;
         }
 
-    private @Nullable Shortage shortageOf(long claimed, long bytes, Use use, Reading now) {
-            long spare =
-                    switch (use) {
-                        case REPLAY -> now.space().freeBytes() + now.ballastBytes();
-                        case DELETE -> now.freeBytes() - LEAST_FREE_BYTES;
-                        case WRITE -> spareForWrites(now);
-                        case COPY -> spareBytes(now) - now.floorBytes();
-                    };
+        private @Nullable Shortage shortageOf(long claimed, long bytes, Use use, Reading now) {
+            long spare = switch (use) {
+                case REPLAY -> now.space().freeBytes() + now.ballastBytes();
+                case DELETE -> now.freeBytes() - LEAST_FREE_BYTES;
+                case WRITE -> spareForWrites(now);
+                case COPY -> spareBytes(now) - now.floorBytes();
+            };
             String fullestReplica = null;
             ReplicaDisk replica = use == Use.WRITE || use == Use.COPY ? tightestReplica : null;
             if (replica != null) {

@@ -70,7 +70,11 @@ public final class DiskRoom {
     public @Nullable String problem() {
         String noted = note;
         if (noted != null) return noted;
-        return waiters.values().stream().map(Waiter::reason).sorted().findFirst().orElse(null);
+        return waiters.values().stream()
+                .map(Waiter::reason)
+                .sorted()
+                .findFirst()
+                .orElse(null);
     }
 
     private synchronized void giveBack(long bytes) {

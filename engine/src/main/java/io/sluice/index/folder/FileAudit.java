@@ -1,10 +1,10 @@
 package io.sluice.index.folder;
 
-import java.util.concurrent.CancellationException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.lucene.index.CorruptIndexException;

@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.LongToIntFunction;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;

@@ -66,8 +66,7 @@ public final class ShardFolder {
     private final FileSizes sizes = new FileSizes();
     private volatile boolean closed;
 
-    public ShardFolder(Path path, Executor releaser, ResidentMemory resident, Disk disk)
-            throws IOException {
+    public ShardFolder(Path path, Executor releaser, ResidentMemory resident, Disk disk) throws IOException {
         this.disk = disk;
         this.resident = resident;
         this.path = path;
@@ -110,7 +109,8 @@ public final class ShardFolder {
     }
 
     /** Every byte of its files comes through here. Any thread may call it. */
-    public void write(String name, FileChannel file, long position, byte[] bytes, int offset, int length) throws IOException {
+    public void write(String name, FileChannel file, long position, byte[] bytes, int offset, int length)
+            throws IOException {
         disk.write(file, position, bytes, offset, length);
         sizes.add(name, length);
     }

@@ -46,7 +46,9 @@ final class StripeProgress {
     }
 
     static long lackingIn(List<StripeProgress> stripes) {
-        return stripes.stream().mapToLong(stripe -> stripe.end - stripe.position()).sum();
+        return stripes.stream()
+                .mapToLong(stripe -> stripe.end - stripe.position())
+                .sum();
     }
 
     /** How much an earlier process has downloaded. What came in stages counts as nothing, since only the file's end tells their ranges. */

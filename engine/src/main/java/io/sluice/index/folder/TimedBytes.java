@@ -22,7 +22,9 @@ final class TimedBytes {
     }
 
     long bytes() {
-        for (Part first = parts.peek(); first != null && first.untilNanos() - System.nanoTime() <= 0; first = parts.peek()) {
+        for (Part first = parts.peek();
+                first != null && first.untilNanos() - System.nanoTime() <= 0;
+                first = parts.peek()) {
             if (parts.remove(first)) sum.addAndGet(-first.bytes());
         }
         return sum.get();

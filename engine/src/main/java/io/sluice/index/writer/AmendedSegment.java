@@ -57,7 +57,8 @@ final class AmendedSegment {
         if (!isLive(segment, doc)) return;
         List<Amendment.Edit> nested = amendment.nestedEdits();
         if (!nested.isEmpty())
-            byChild(doc, nested).forEach((child, edits) -> unpacked.merge(child, amendment.with(edits), Amendment::then));
+            byChild(doc, nested)
+                    .forEach((child, edits) -> unpacked.merge(child, amendment.with(edits), Amendment::then));
         unpacked.merge(doc, amendment.ofTheRoot(), Amendment::then);
         unpackedEdits += Math.max(1, amendment.edits().size());
         if (unpackedEdits >= MAX_UNPACKED_EDITS) pack();
@@ -72,7 +73,8 @@ final class AmendedSegment {
                 children = families().childrenAround(edit.field(), root, segment);
                 childrenByField.put(edit.field(), children);
             }
-            byChild.computeIfAbsent(children[edit.child()], _ -> new ArrayList<>(2)).add(edit);
+            byChild.computeIfAbsent(children[edit.child()], _ -> new ArrayList<>(2))
+                    .add(edit);
         }
         return byChild;
     }

@@ -1,7 +1,5 @@
 package io.sluice.index.writer;
 
-import java.util.function.BooleanSupplier;
-import java.util.Set;
 import io.sluice.index.amendment.AmendedReader;
 import io.sluice.index.amendment.Amendments;
 import io.sluice.index.document.Amendment;
@@ -14,12 +12,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.SegmentReader;
-import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -137,7 +134,11 @@ final class Amender {
         for (SegmentReader segment : before) {
             String name = segment.getSegmentName();
             if (!targets.containsKey(name))
-                carryOver(segment, carriedThrough.getOrDefault(name, folded.getOrDefault(name, -1L)), amongFresh, targets);
+                carryOver(
+                        segment,
+                        carriedThrough.getOrDefault(name, folded.getOrDefault(name, -1L)),
+                        amongFresh,
+                        targets);
         }
         IdSeeker amongAll = new IdSeeker(after);
         for (Waiting next : taken) {
@@ -162,14 +163,16 @@ final class Amender {
         StoredDocuments documents = new StoredDocuments(gone);
         for (int doc : amendments.docsAfter(afterSeqNo)) {
             if (!isCarried(gone, amendments, doc)) continue;
-            DocLocation place = fresh.find(new BytesRef(documents.read(doc, false).id()));
+            DocLocation place =
+                    fresh.find(new BytesRef(documents.read(doc, false).id()));
             amend(place, Objects.requireNonNull(amendments.find(doc)), targets);
         }
     }
 
     /** A nested document's row goes with its root's. */
     static boolean isCarried(SegmentReader source, Amendments amendments, int doc) {
-        return AmendedSegment.isLive(source, doc) && !Objects.requireNonNull(amendments.row(doc)).isNested();
+        return AmendedSegment.isLive(source, doc)
+                && !Objects.requireNonNull(amendments.row(doc)).isNested();
     }
 
     /**

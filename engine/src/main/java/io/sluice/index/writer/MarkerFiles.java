@@ -1,6 +1,5 @@
 package io.sluice.index.writer;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.index.codec.checked.NotedBlocks;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.shard.IndexFile;
@@ -17,6 +16,7 @@ import org.apache.lucene.store.RandomAccessInput;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A writer's files of delete markers. They travel with its checkpoints as segments do, and only a primary reads them. What they

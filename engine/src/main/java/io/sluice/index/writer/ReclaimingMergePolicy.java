@@ -1,13 +1,12 @@
 package io.sluice.index.writer;
 
-import java.util.function.BiPredicate;
 import io.sluice.shard.Crowding;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.DoubleSupplier;
-import java.util.function.LongPredicate;
 import org.apache.lucene.index.FilterMergePolicy;
 import org.apache.lucene.index.MergePolicy;
 import org.apache.lucene.index.MergeTrigger;

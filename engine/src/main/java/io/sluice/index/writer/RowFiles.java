@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexOutput;
 
@@ -91,9 +90,11 @@ final class RowFiles {
      * Puts one file in the place of some, with those rows of their range that no later row has replaced. New rows alone have their room.
      * False if older ones have none to be written again, and nothing has then changed.
      */
-    private boolean replace(String segment, List<RowFile> files, int from, int to, long throughSeqNo, Amendments amendments)
+    private boolean replace(
+            String segment, List<RowFile> files, int from, int to, long throughSeqNo, Amendments amendments)
             throws IOException {
-        List<Row> rows = amendments.rowsBetween(from == 0 ? -1 : files.get(from - 1).throughSeqNo(), throughSeqNo);
+        List<Row> rows =
+                amendments.rowsBetween(from == 0 ? -1 : files.get(from - 1).throughSeqNo(), throughSeqNo);
         byte[] content = Row.encodeAll(rows);
         Runnable giveRoomBack = from == to ? () -> {} : directory.claim(content.length);
         if (giveRoomBack == null) return false;

@@ -1,8 +1,8 @@
 package io.sluice.index.writer;
 
-import io.sluice.index.folder.DiskHeadroom;
 import io.sluice.error.Failures;
 import io.sluice.index.codec.stored.DictionaryFiles;
+import io.sluice.index.folder.DiskHeadroom;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.PrimaryLink;
@@ -227,7 +227,8 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
 
         @Override
         public void mergeFinished(boolean success, boolean segmentDropped) {
-            if (getMergeInfo() != null && (!success || segmentDropped)) amender.onMergeDropped(getMergeInfo().info.name);
+            if (getMergeInfo() != null && (!success || segmentDropped))
+                amender.onMergeDropped(getMergeInfo().info.name);
         }
 
         @Override

@@ -1,8 +1,7 @@
 package io.sluice.index.writer;
 
-import org.jspecify.annotations.Nullable;
-import io.sluice.index.folder.DiskHeadroom;
 import io.sluice.index.codec.checked.ResidentMemory;
+import io.sluice.index.folder.DiskHeadroom;
 import io.sluice.index.folder.FolderDirectory;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.index.folder.ShardFolder;
@@ -27,6 +26,7 @@ import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.ReadOnceHint;
 import org.apache.lucene.util.IORunnable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One writer's view of the folder. It lists only the writer's own files, since an IndexWriter deletes whatever it

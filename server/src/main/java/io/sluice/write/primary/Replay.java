@@ -121,7 +121,8 @@ final class Replay {
             throws IOException {
         long bytes = steps.stream()
                 .map(step -> step.write.document())
-                .mapToLong(document -> Batch.DISK_BYTES_FOR_ANY_WRITE + document.id().length() + document.sourceBytes())
+                .mapToLong(document ->
+                        Batch.DISK_BYTES_FOR_ANY_WRITE + document.id().length() + document.sourceBytes())
                 .sum();
         if (steps.isEmpty() || disk.tryCover(bytes)) {
             apply(steps, documents, memory, budget);

@@ -109,7 +109,7 @@ final class ShardSpace {
             return storage.headroom().hasManyMarkers();
         }
 
-    /** The batch keeps its room until it is published, and at least that much disk, whether or not there is any. */
+        /** The batch keeps its room until it is published, and at least that much disk, whether or not there is any. */
         void onApplied(long lastSeqNo, long leastDiskBytes) {
             storage.headroom().forceReserve(Math.max(0, leastDiskBytes - diskBytes));
             storage.headroom().releaseOnceServed(lastSeqNo, Math.max(diskBytes, leastDiskBytes));

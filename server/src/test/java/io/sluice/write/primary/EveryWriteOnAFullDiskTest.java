@@ -48,7 +48,9 @@ final class EveryWriteOnAFullDiskTest {
         for (boolean filled = true; filled; write++) {
             try (Shop shop = new Shop("disk-" + write, write)) {
                 shop.trade();
-                assertThat(shop.rig.link.failures).as("filled at write %d", write).isEmpty();
+                assertThat(shop.rig.link.failures)
+                        .as("filled at write %d", write)
+                        .isEmpty();
                 assertThat(shop.published()).as("filled at write %d", write).isEqualTo(shop.live.size());
                 filled = shop.disk.wasFilled();
                 if (!filled) assertThat(shop.kinds).contains("cfs", "gone", "row", "del");
@@ -62,7 +64,8 @@ final class EveryWriteOnAFullDiskTest {
     void deletesGoOnUntilTheyAreRefused() throws IOException {
         try (Shop shop = new Shop("disk", NEVER)) {
             for (int first = 0; first < 4_000; first += 500) {
-                assertThat(shop.send(first, first + 500, id -> index(longId(id), "{}"))).isTrue();
+                assertThat(shop.send(first, first + 500, id -> index(longId(id), "{}")))
+                        .isTrue();
                 shop.publish();
             }
             shop.rig.primary.requests().writer().forceMerge(1);
@@ -83,11 +86,14 @@ final class EveryWriteOnAFullDiskTest {
             shop.send(0, 1, shop::listing);
             shop.publish();
             shop.leaveFree(990_000);
-            for (int first = 1; shop.send(first, first + 50, id -> delete(longId(id), WriteCondition.NONE)); first += 50) {
+            for (int first = 1;
+                    shop.send(first, first + 50, id -> delete(longId(id), WriteCondition.NONE));
+                    first += 50) {
                 shop.publish();
                 shop.resources.headroom().measure();
             }
-            assertThat(shop.send(0, 1, id -> delete("" + id, WriteCondition.NONE))).isTrue();
+            assertThat(shop.send(0, 1, id -> delete("" + id, WriteCondition.NONE)))
+                    .isTrue();
             shop.publish();
             assertThat(shop.rig.storage.storedBytes()).isLessThan(600_000);
         }
@@ -181,7 +187,8 @@ final class EveryWriteOnAFullDiskTest {
 
         /** False if the disk refuses them. */
         boolean send(int from, int to, IntFunction<Operation> operation) {
-            Operation[] operations = IntStream.range(from, to).mapToObj(operation).toArray(Operation[]::new);
+            Operation[] operations =
+                    IntStream.range(from, to).mapToObj(operation).toArray(Operation[]::new);
             var envelope = new WriteEnvelope(rig.catalog.index().shard(0), false, 60_000, rig.batch(operations));
             var reply = rig.queue.handle(envelope, MemoryClaim.uncounted());
             if (reply.join() instanceof ShardReply.Refused refused) {
@@ -197,7 +204,8 @@ final class EveryWriteOnAFullDiskTest {
         }
 
         void publish() throws IOException {
-            Set<String> names = rig.publish().files().stream().map(IndexFile::name).collect(Collectors.toSet());
+            Set<String> names =
+                    rig.publish().files().stream().map(IndexFile::name).collect(Collectors.toSet());
             rig.storage.keepOnly(names);
             names.forEach(name -> kinds.add(name.substring(name.lastIndexOf('.') + 1)));
         }

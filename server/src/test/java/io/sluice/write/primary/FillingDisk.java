@@ -42,11 +42,14 @@ final class FillingDisk implements Disk {
 
     private static long used(File file) {
         File[] inside = file.listFiles();
-        return inside == null ? file.length() : Stream.of(inside).mapToLong(FillingDisk::used).sum();
+        return inside == null
+                ? file.length()
+                : Stream.of(inside).mapToLong(FillingDisk::used).sum();
     }
 
     @Override
-    public synchronized void write(FileChannel file, long position, byte[] bytes, int offset, int length) throws IOException {
+    public synchronized void write(FileChannel file, long position, byte[] bytes, int offset, int length)
+            throws IOException {
         if (!take(position + length - file.size())) throw new IOException("No space left on device");
         Disk.super.write(file, position, bytes, offset, length);
     }

@@ -1,0 +1,13 @@
+# A copy that returned to a few old files filled its disk
+
+**Found by** an independent test of open leads.
+
+**How it showed.** A node came back to a shard that had outgrown its disk. The download took the last byte, and a small index beside it took no write or delete.
+
+**Cause.** Only a copy with an empty folder claimed room, for fear that a replica of a full shard could never catch up. A follower's downloads and its tail claimed none either.
+
+**Fix.** Every load claims what it lacks, and so does every single download, in `FileIntake`. One that is not a new copy's may take the room for rewriting, so it still catches up on a full disk.
+
+**Cost.** Each downloaded file measures the disk once.
+
+**Tests.** `NewCopyRoomTest`.
