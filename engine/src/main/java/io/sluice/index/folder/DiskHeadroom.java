@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +46,7 @@ public final class DiskHeadroom {
     private static final long CAPTURE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(35);
 
     private final Set<Share> shares = ConcurrentHashMap.newKeySet();
+    private final Disk disk;
     private final Ballast ballast;
 
     /** Of published writes, which the replicas' reports may not show yet. */
@@ -120,12 +122,16 @@ public final class DiskHeadroom {
     }
 
     public DiskHeadroom(Disk disk) {
+        this.disk = disk;
         this.ballast = new Ballast(disk);
     }
 
     /** From now on claims are backed by that file, which is on the shards' disk. It touches the disk. */
     public void keepBallastIn(Path file) {
         ballast.keepIn(file);
+        Reading now = new Reading(
+                disk.measure(Objects.requireNonNull(file.toAbsolutePath().getParent())), 0, 0, 0);
+        if (now.isKnown() && !now.isExhausted()) ballast.growTo(now.cushionBytes());
     }
 
     public Share open(ShardFolder folder) {
