@@ -1,5 +1,7 @@
 package io.sluice.security;
 
+import java.net.URL;
+import java.util.concurrent.Callable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
@@ -20,13 +22,12 @@ import java.util.List;
  * The file {@code jwt.json}, which says whose tokens are accepted.
  *
  * @param rolesClaim the name of the claim that lists roles, or a JSON pointer to it
+ * @param keys fetches them at each call
  */
-public record JwtSettings(String issuer, String audience, String rolesClaim, JWKSource<SecurityContext> keys) {
+public record JwtSettings(String issuer, String audience, String rolesClaim, Callable<JWKSet> keys) {
     private static final int FETCH_TIMEOUT_MILLIS = 3_000;
     private static final int MAX_FETCHED_BYTES = 256 << 10;
 
-    /** How long the keys that were fetched last go on counting while their address fails. */
-    private static final Duration OUTAGE_ENDURED = Duration.ofHours(1);
 
     static JwtSettings parse(byte[] json) {
         JsonOptions file = new JsonOptions(Json.parse(json), Security.JWT, SluiceException::illegalArgument);
@@ -41,23 +42,18 @@ public record JwtSettings(String issuer, String audience, String rolesClaim, JWK
             if (url != null || inline == null) throw file.error("needs either [jwks_url] or [jwks]");
             JWKSet keys = JWKSet.parse(inline.toString()).toPublicJWKSet();
             if (keys.isEmpty()) throw file.error("has no public key in [jwks]");
-            return new JwtSettings(issuer, audience, rolesClaim, new ImmutableJWKSet<>(keys));
+            return new JwtSettings(issuer, audience, rolesClaim, () -> keys);
         } catch (ParseException | MalformedURLException | IllegalArgumentException e) {
             throw file.error("does not give the issuer's keys: " + e.getMessage());
         }
     }
 
-    private static JWKSource<SecurityContext> fetchedFrom(String url) throws MalformedURLException {
+    private static Callable<JWKSet> fetchedFrom(String url) throws MalformedURLException {
         URI uri = URI.create(url);
         boolean loopback = List.of("localhost", "127.0.0.1", "[::1]").contains(String.valueOf(uri.getHost()));
         if (!"https".equals(uri.getScheme()) && !(loopback && "http".equals(uri.getScheme())))
             throw new MalformedURLException("[jwks_url] must be an https address");
-        return JWKSourceBuilder.<SecurityContext>create(
-                        uri.toURL(),
-                        new DefaultResourceRetriever(FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_FETCHED_BYTES))
-                // That would need a thread, and closing.
-                .refreshAheadCache(false)
-                .outageTolerant(OUTAGE_ENDURED.toMillis())
-                .build();
+        URL address = uri.toURL();
+return () -> JWKSet.load(address, FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_FETCHED_BYTES);
     }
 }

@@ -1,5 +1,16 @@
 package io.sluice.security;
 
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.Optional;
+import com.nimbusds.jwt.SignedJWT;
+import com.nimbusds.jose.proc.JWKSecurityContext;
+import com.nimbusds.jose.jwk.source.JWKSecurityContextJWKSet;
+import com.nimbusds.jose.jwk.JWKSelector;
+import com.nimbusds.jose.jwk.JWKMatcher;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.JWK;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -39,8 +50,7 @@ public final class JwtVerifier implements AutoCloseable {
     /** By how much the issuer's clock may differ from this node's. */
     private static final Duration CLOCK_SKEW = Duration.ofSeconds(30);
 
-    /** A token is checked again after this, in case its issuer has withdrawn the key. */
-    private static final Duration REMEMBERED = Duration.ofMinutes(5);
+    
 
     private static final int REMEMBERED_BYTES = 8 << 20;
     private static final int MAX_WAITING_FOR_ONE_ADDRESS = 1_024;
@@ -48,41 +58,48 @@ public final class JwtVerifier implements AutoCloseable {
     /** What a good token says. */
     public record Claims(String subject, Set<String> roles, long expiresMillis) {}
 
-    private record Issuer(
-            DefaultJWTProcessor<SecurityContext> processor, String rolesClaim, Cache<String, Claims> good) {}
+    /** It stays good only while the issuer has each key that may have signed it. */
+private record Good(Claims claims, List<JWK> signers) {}
+
+private record Issuer(DefaultJWTProcessor<JWKSecurityContext> processor, IssuerKeys keys, String rolesClaim, Cache<String, Good> good) {}
+
+private final LongSupplier clock;
 
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("token-check").daemon().factory());
     private final FairQueue<String> checks = new FairQueue<>(thread, MAX_WAITING_FOR_ONE_ADDRESS);
     private volatile @Nullable Issuer issuer;
 
-    /** With null, it accepts no token. */
+    public JwtVerifier() { this(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime())); }
+
+JwtVerifier(LongSupplier clock) { this.clock = clock; }
+
+/** With null, it accepts no token. */
     public void trust(@Nullable JwtSettings settings) {
         issuer = settings == null
                 ? null
                 : new Issuer(
-                        processorFor(settings),
-                        settings.rolesClaim(),
+                        processorFor(settings), new IssuerKeys(settings.keys(), clock), settings.rolesClaim(),
                         Caffeine.newBuilder()
-                                .expireAfterWrite(REMEMBERED)
+                                
                                 .maximumWeight(REMEMBERED_BYTES)
-                                .<String, Claims>weigher((token, _) -> 2 * token.length())
+                                .<String, Good>weigher((token, _) -> 2 * token.length())
                                 .build());
     }
 
-    private static DefaultJWTProcessor<SecurityContext> processorFor(JwtSettings settings) {
+    private static DefaultJWTProcessor<JWKSecurityContext> processorFor(JwtSettings settings) {
         // Only those with a public key, so that nothing on a node can make a token.
         Set<JWSAlgorithm> algorithms = new HashSet<>(JWSAlgorithm.Family.RSA);
         algorithms.addAll(List.of(JWSAlgorithm.ES256, JWSAlgorithm.ES384, JWSAlgorithm.ES512));
-        var claims = new DefaultJWTClaimsVerifier<SecurityContext>(
+        var claims = new DefaultJWTClaimsVerifier<JWKSecurityContext>(
                 settings.audience(),
                 new JWTClaimsSet.Builder().issuer(settings.issuer()).build(),
                 Set.of("sub", "exp"));
         claims.setMaxClockSkew((int) CLOCK_SKEW.toSeconds());
-        var processor = new DefaultJWTProcessor<SecurityContext>();
+        var processor = new DefaultJWTProcessor<JWKSecurityContext>();
         processor.setJWSTypeVerifier(
                 new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
-        processor.setJWSKeySelector(new JWSVerificationKeySelector<>(algorithms, settings.keys()));
+        processor.setJWSKeySelector(new JWSVerificationKeySelector<>(algorithms, new JWKSecurityContextJWKSet()));
         processor.setJWTClaimsSetVerifier(claims);
         return processor;
     }
@@ -93,51 +110,67 @@ public final class JwtVerifier implements AutoCloseable {
         if (trusted == null)
             return CompletableFuture.failedFuture(Refusals.unauthorized(
                     "this node accepts no bearer tokens, since its security folder has no " + Security.JWT));
-        Claims known = trusted.good().getIfPresent(token);
-        if (known != null && System.currentTimeMillis() - CLOCK_SKEW.toMillis() < known.expiresMillis())
-            return CompletableFuture.completedFuture(known);
-        try {
-            return CompletableFuture.supplyAsync(() -> verify(trusted, token), check -> checks.add(address, check));
-        } catch (RejectedExecutionException _) {
-            return CompletableFuture.failedFuture(
-                    SluiceException.rejected("too many new tokens from this address are waiting to be checked"));
-        }
-    }
+return trusted.keys().current().thenCompose(keys -> {
+Good known = trusted.good().getIfPresent(token);
+if (known != null && System.currentTimeMillis() - CLOCK_SKEW.toMillis() < known.claims().expiresMillis() && keys.getKeys().containsAll(known.signers()))
+return CompletableFuture.completedFuture(known.claims());
+// The issuer may have begun to sign with a new key.
+return inTurn(address, () -> signersOf(token, keys).isEmpty() ? Optional.<Claims>empty() : Optional.of(verify(trusted, token, keys)))
+.thenCompose(claims -> claims.map(CompletableFuture::completedFuture).orElseGet(() -> trusted.keys().fetchedAnew().thenCompose(newer -> inTurn(address, () -> verify(trusted, token, newer)))));
+});
+}
 
-    private static Claims verify(Issuer trusted, String token) {
-        JWTClaimsSet all = signedClaims(trusted, token);
-        // The library asks only that these be named, and they may be null.
-        if (all.getSubject() == null || all.getSubject().isEmpty() || all.getExpirationTime() == null)
-            throw refused("it needs the claims [sub] and [exp]");
-        JsonNode tree = Json.MAPPER.valueToTree(all.toJSONObject());
-        String claim = trusted.rolesClaim();
-        List<String> roles = JsonOptions.oneOrMany(claim.startsWith("/") ? tree.at(claim) : tree.get(claim)).stream()
-                .filter(JsonNode::isTextual)
-                .map(JsonNode::asText)
-                .toList();
-        var claims = new Claims(
-                all.getSubject(),
-                Set.copyOf(roles),
-                all.getExpirationTime().toInstant().toEpochMilli());
-        trusted.good().put(token, claims);
-        return claims;
-    }
+private <T> CompletableFuture<T> inTurn(String address, Supplier<T> work) {
+try {
+return CompletableFuture.supplyAsync(work, check -> checks.add(address, check));
+} catch (RejectedExecutionException _) {
+return CompletableFuture.failedFuture(SluiceException.rejected("too many new tokens from this address are waiting to be checked"));
+}
+}
 
-    private static JWTClaimsSet signedClaims(Issuer trusted, String token) {
-        try {
-            return trusted.processor().process(token, null);
-        } catch (BadJWTException e) {
-            // Its signature was good, so a stranger has no say in this text.
-            throw refused(String.valueOf(e.getMessage()));
-        } catch (RateLimitReachedException _) {
-            throw refused("its key was not among the issuer's when they were last fetched");
-        } catch (KeySourceException e) {
-            throw new SluiceException(
-                    503, Refusals.TYPE, "cannot fetch the keys of the tokens' issuer: " + e.getMessage());
-        } catch (ParseException | BadJOSEException | JOSEException | RuntimeException | StackOverflowError _) {
-            throw refused("it is not a JWT that the issuer has signed with RSA or ECDSA");
-        }
-    }
+private static List<JWK> signersOf(String token, JWKSet keys) {
+try {
+return new JWKSelector(JWKMatcher.forJWSHeader(SignedJWT.parse(token).getHeader())).select(keys);
+} catch (ParseException | RuntimeException | StackOverflowError _) {
+throw notSigned();
+}
+}
+
+private static Claims verify(Issuer trusted, String token, JWKSet keys) {
+List<JWK> signers = signersOf(token, keys);
+if (signers.isEmpty()) throw refused("its key is not among the issuer's");
+JsonNode all = signedClaims(trusted, token, signers);
+// The library asks only that these be named, and they may be null.
+String subject = all.path("sub").asText("");
+if (subject.isEmpty() || !all.path("exp").isNumber()) throw refused("it needs the claims [sub] and [exp]");
+// It also lets a time overflow, so that the far past passes for the future.
+long now = System.currentTimeMillis();
+if (millisOf(all.path("exp")) <= now - CLOCK_SKEW.toMillis()) throw refused("it has expired");
+if (millisOf(all.path("nbf")) > now + CLOCK_SKEW.toMillis()) throw refused("it is not valid yet");
+String claim = trusted.rolesClaim();
+List<String> roles = JsonOptions.oneOrMany(claim.startsWith("/") ? all.at(claim) : all.get(claim)).stream().filter(JsonNode::isTextual).map(JsonNode::asText).toList();
+var claims = new Claims(subject, Set.copyOf(roles), millisOf(all.path("exp")));
+trusted.good().put(token, new Good(claims, signers));
+return claims;
+}
+
+/** The cast saturates. */
+private static long millisOf(JsonNode seconds) { return (long) (seconds.asDouble() * 1_000); }
+
+private static JsonNode signedClaims(Issuer trusted, String token, List<JWK> signers) {
+try {
+SignedJWT signed = SignedJWT.parse(token);
+var _ = trusted.processor().process(signed, new JWKSecurityContext(signers));
+return Json.MAPPER.valueToTree(signed.getPayload().toJSONObject());
+} catch (BadJWTException e) {
+// Its signature was good, so a stranger has no say in this text.
+throw refused(String.valueOf(e.getMessage()));
+} catch (ParseException | BadJOSEException | JOSEException | RuntimeException | StackOverflowError _) {
+throw notSigned();
+}
+}
+
+private static SluiceException notSigned() { return refused("it is not a JWT that the issuer has signed with RSA or ECDSA"); }
 
     private static SluiceException refused(String why) {
         return Refusals.unauthorized("the bearer token was refused: " + why);

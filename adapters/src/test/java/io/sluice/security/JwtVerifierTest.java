@@ -1,5 +1,10 @@
 package io.sluice.security;
 
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,8 +41,10 @@ final class JwtVerifierTest {
     private static RSAKey issuer;
     private static RSAKey other;
 
-    @AutoClose
-    private final JwtVerifier verifier = new JwtVerifier();
+    private final AtomicLong now = new AtomicLong();
+
+@AutoClose
+    private final JwtVerifier verifier = new JwtVerifier(now::get);
 
     @BeforeAll
     static void makeKeys() throws JOSEException {
@@ -68,6 +75,9 @@ final class JwtVerifierTest {
             'ann'            | null
             9999999999       | 1000
             9999999999       | null
+            9999999999       | -9223372036854776
+            9999999999       | -18446734073709551
+            'exp':           | 'nbf':18446744073709552,'exp':
             'exp':           | 'nbf':9999999990,'exp':
             'exp':           | 'never':
             """)
@@ -116,10 +126,10 @@ final class JwtVerifierTest {
             assertThat(statusOf(signed(issuer, GOOD))).isEqualTo(200);
             served.set(other);
             assertThat(statusOf(signed(other, GOOD))).isEqualTo(200);
-            for (int i = 0; i < 20; i++)
-                assertThat(statusOf(
-                                signed(new RSAKey.Builder(issuer).keyID("x" + i).build(), GOOD)))
-                        .isEqualTo(401);
+            List<String> strangers = new ArrayList<>();
+for (int i = 0; i < 20; i++) strangers.add(signed(new RSAKey.Builder(issuer).keyID("x" + i).build(), GOOD));
+var verdicts = strangers.stream().map(token -> verifier.claimsOf(token, "here")).toList();
+for (var verdict : verdicts) assertThat(statusOf(verdict)).isEqualTo(401);
             assertThat(fetches).hasValueLessThan(4);
         } finally {
             server.stop(0);
@@ -127,15 +137,63 @@ final class JwtVerifierTest {
     }
 
     @Test
-    void keysThatCouldBeForgedOnTheWayOrByANodeAreRefused() {
+void aTokenIsNeverCalledInvalidForAnOutageAndWorksOnceItsIssuerIsBack() throws JOSEException {
+AtomicReference<RSAKey> served = serve(null);
+String token = signed(issuer, GOOD);
+for (int i = 0; i < 4; i++) assertThat(statusAfter(Duration.ofSeconds(1), token)).isEqualTo(503);
+
+served.set(issuer);
+assertThat(statusOf(token)).isEqualTo(200);
+}
+
+@Test
+void aRememberedTokenEndsFiveMinutesAfterItsKeyWasLastFetched() throws JOSEException {
+AtomicReference<RSAKey> served = serve(issuer);
+assertThat(statusOf(signed(issuer, GOOD.replace("ann", "bob")))).isEqualTo(200);
+served.set(other);
+String token = signed(issuer, GOOD);
+
+assertThat(statusAfter(Duration.ofMinutes(3), token)).isEqualTo(200);
+assertThat(statusAfter(Duration.ofMinutes(2), token)).isEqualTo(401);
+}
+
+@Test
+void keysCountForAnHourWhileTheirAddressFails() throws JOSEException {
+AtomicReference<RSAKey> served = serve(issuer);
+String token = signed(issuer, GOOD);
+assertThat(statusOf(token)).isEqualTo(200);
+served.set(null);
+
+assertThat(statusAfter(Duration.ofMinutes(59), token)).isEqualTo(200);
+assertThat(statusAfter(Duration.ofSeconds(1), signed(other, GOOD))).isEqualTo(503);
+assertThat(statusAfter(Duration.ofMinutes(1), token)).isEqualTo(503);
+}
+
+/** The issuer is down while it has null. */
+private AtomicReference<RSAKey> serve(RSAKey first) {
+AtomicReference<RSAKey> served = new AtomicReference<>(first);
+verifier.trust(new JwtSettings("idp", "sluice", "roles", () -> {
+RSAKey key = served.get();
+if (key == null) throw new IOException("down");
+return new JWKSet(key);
+}));
+return served;
+}
+
+private int statusAfter(Duration time, String token) {
+now.addAndGet(time.toMillis());
+return statusOf(token);
+}
+
+@Test void keysThatCouldBeForgedOnTheWayOrByANodeAreRefused() {
         assertThatThrownBy(() -> trust("'jwks_url':'http://idp.invalid/keys'")).hasMessageContaining("https");
         assertThatThrownBy(() -> trust("'jwks':{'keys':[{'kty':'oct','k':'c2VjcmV0'}]}"))
                 .hasMessageContaining("no public key");
     }
 
-    private int statusOf(String token) {
-        try {
-            verifier.claimsOf(token, "here").join();
+    private int statusOf(String token) { return statusOf(verifier.claimsOf(token, "here")); }
+
+private static int statusOf(CompletableFuture<?> verdict) { try { verdict.join();
             return 200;
         } catch (CompletionException e) {
             return ((SluiceException) e.getCause()).status();
