@@ -1,5 +1,8 @@
 package io.sluice.snapshot;
 
+import io.sluice.catalog.IndexOrigin;
+import java.util.HashMap;
+import java.util.Map;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.RetentionHolds;
@@ -49,6 +52,7 @@ final class SnapshotRetention {
         Catalog catalog = ScheduledSnapshot.withPresentRetentions(stored);
         RetentionHolds holds = catalog.holds();
         Set<String> haveNewer = new HashSet<>();
+Map<String, Long> ofSuccessors = retentionsOfSuccessors(catalog);
         for (ScheduledSnapshot snapshot : ScheduledSnapshot.in(catalog).reversed()) {
             if (snapshot.is(State.FAILED) && watchedMillis(snapshot) >= retryMillis)
                 holds = holds.without(snapshot.entry());
@@ -59,13 +63,28 @@ final class SnapshotRetention {
             if (isLast && index == null && !snapshot.outlivesIndex())
                 holds = snapshot.outlivingIndex(
                         holds, expiry.latestNow(), Math.max(snapshot.retentionMillis(), AFTER_DELETION.toMillis()));
-            else if (expiry.isOlder(Stage.of(snapshot), snapshot.sinceMillis(), snapshot.retentionMillis()))
+            else if (expiry.isOlder(Stage.of(snapshot), snapshot.sinceMillis(), snapshot.outlivesIndex() ? Math.min(snapshot.retentionMillis(), ofSuccessors.getOrDefault(snapshot.indexUuid(), Long.MAX_VALUE)) : snapshot.retentionMillis()))
                 holds = holds.without(snapshot.entry());
         }
         return catalog.with(holds);
     }
 
-    private static boolean mayHaveSchedule(IndexMetadata index) {
+    /**
+     * By the uuid of each index that a rebuild has replaced with one that has a good snapshot of its own. Deleting such an index is no
+     * mistake but the last step of an erasure, so its schedule simply goes on in its successor.
+     */
+private static Map<String, Long> retentionsOfSuccessors(Catalog catalog) {
+Map<String, Long> retentions = new HashMap<>();
+for (ScheduledSnapshot snapshot : ScheduledSnapshot.in(catalog)) {
+IndexMetadata index = catalog.byUuid(snapshot.indexUuid());
+if (!snapshot.is(State.SUCCESS) || index == null || index.definition().damage() != null) continue;
+IndexOrigin origin = index.origin();
+if (origin.switchPoint() != null && !origin.branched()) retentions.merge(origin.sourceUuid(), snapshot.retentionMillis(), Math::max);
+}
+return retentions;
+}
+
+private static boolean mayHaveSchedule(IndexMetadata index) {
         return index.definition().damage() != null
                 || SnapshotTimetable.of(index.settings()).intervalMillis() > 0;
     }
