@@ -1,22 +1,16 @@
 package io.sluice.security;
 
-import java.net.URL;
-import java.util.concurrent.Callable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
-import com.nimbusds.jose.jwk.source.JWKSource;
-import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
-import com.nimbusds.jose.proc.SecurityContext;
-import com.nimbusds.jose.util.DefaultResourceRetriever;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import java.net.MalformedURLException;
 import java.net.URI;
+import java.net.URL;
 import java.text.ParseException;
-import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 
 /**
  * The file {@code jwt.json}, which says whose tokens are accepted.
@@ -27,7 +21,6 @@ import java.util.List;
 public record JwtSettings(String issuer, String audience, String rolesClaim, Callable<JWKSet> keys) {
     private static final int FETCH_TIMEOUT_MILLIS = 3_000;
     private static final int MAX_FETCHED_BYTES = 256 << 10;
-
 
     static JwtSettings parse(byte[] json) {
         JsonOptions file = new JsonOptions(Json.parse(json), Security.JWT, SluiceException::illegalArgument);
@@ -54,6 +47,6 @@ public record JwtSettings(String issuer, String audience, String rolesClaim, Cal
         if (!"https".equals(uri.getScheme()) && !(loopback && "http".equals(uri.getScheme())))
             throw new MalformedURLException("[jwks_url] must be an https address");
         URL address = uri.toURL();
-return () -> JWKSet.load(address, FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_FETCHED_BYTES);
+        return () -> JWKSet.load(address, FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_FETCHED_BYTES);
     }
 }

@@ -1,29 +1,22 @@
 package io.sluice.security;
 
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
-import java.util.Optional;
-import com.nimbusds.jwt.SignedJWT;
-import com.nimbusds.jose.proc.JWKSecurityContext;
-import com.nimbusds.jose.jwk.source.JWKSecurityContextJWKSet;
-import com.nimbusds.jose.jwk.JWKSelector;
-import com.nimbusds.jose.jwk.JWKMatcher;
-import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.jwk.JWK;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
-import com.nimbusds.jose.KeySourceException;
-import com.nimbusds.jose.jwk.source.RateLimitReachedException;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKMatcher;
+import com.nimbusds.jose.jwk.JWKSelector;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.source.JWKSecurityContextJWKSet;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
+import com.nimbusds.jose.proc.JWKSecurityContext;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
-import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.BadJWTException;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
@@ -35,11 +28,15 @@ import java.text.ParseException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +47,6 @@ public final class JwtVerifier implements AutoCloseable {
     /** By how much the issuer's clock may differ from this node's. */
     private static final Duration CLOCK_SKEW = Duration.ofSeconds(30);
 
-    
-
     private static final int REMEMBERED_BYTES = 8 << 20;
     private static final int MAX_WAITING_FOR_ONE_ADDRESS = 1_024;
 
@@ -59,29 +54,38 @@ public final class JwtVerifier implements AutoCloseable {
     public record Claims(String subject, Set<String> roles, long expiresMillis) {}
 
     /** It stays good only while the issuer has each key that may have signed it. */
-private record Good(Claims claims, List<JWK> signers) {}
+    private record Good(Claims claims, List<JWK> signers) {}
 
-private record Issuer(DefaultJWTProcessor<JWKSecurityContext> processor, IssuerKeys keys, String rolesClaim, Cache<String, Good> good) {}
+    private record Issuer(
+            DefaultJWTProcessor<JWKSecurityContext> processor,
+            IssuerKeys keys,
+            String rolesClaim,
+            Cache<String, Good> good) {}
 
-private final LongSupplier clock;
+    private final LongSupplier clock;
 
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("token-check").daemon().factory());
     private final FairQueue<String> checks = new FairQueue<>(thread, MAX_WAITING_FOR_ONE_ADDRESS);
     private volatile @Nullable Issuer issuer;
 
-    public JwtVerifier() { this(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime())); }
+    public JwtVerifier() {
+        this(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    }
 
-JwtVerifier(LongSupplier clock) { this.clock = clock; }
+    JwtVerifier(LongSupplier clock) {
+        this.clock = clock;
+    }
 
-/** With null, it accepts no token. */
+    /** With null, it accepts no token. */
     public void trust(@Nullable JwtSettings settings) {
         issuer = settings == null
                 ? null
                 : new Issuer(
-                        processorFor(settings), new IssuerKeys(settings.keys(), clock), settings.rolesClaim(),
+                        processorFor(settings),
+                        new IssuerKeys(settings.keys(), clock),
+                        settings.rolesClaim(),
                         Caffeine.newBuilder()
-                                
                                 .maximumWeight(REMEMBERED_BYTES)
                                 .<String, Good>weigher((token, _) -> 2 * token.length())
                                 .build());
@@ -110,67 +114,87 @@ JwtVerifier(LongSupplier clock) { this.clock = clock; }
         if (trusted == null)
             return CompletableFuture.failedFuture(Refusals.unauthorized(
                     "this node accepts no bearer tokens, since its security folder has no " + Security.JWT));
-return trusted.keys().current().thenCompose(keys -> {
-Good known = trusted.good().getIfPresent(token);
-if (known != null && System.currentTimeMillis() - CLOCK_SKEW.toMillis() < known.claims().expiresMillis() && keys.getKeys().containsAll(known.signers()))
-return CompletableFuture.completedFuture(known.claims());
-// The issuer may have begun to sign with a new key.
-return inTurn(address, () -> signersOf(token, keys).isEmpty() ? Optional.<Claims>empty() : Optional.of(verify(trusted, token, keys)))
-.thenCompose(claims -> claims.map(CompletableFuture::completedFuture).orElseGet(() -> trusted.keys().fetchedAnew().thenCompose(newer -> inTurn(address, () -> verify(trusted, token, newer)))));
-});
-}
+        return trusted.keys().current().thenCompose(keys -> {
+            Good known = trusted.good().getIfPresent(token);
+            if (known != null
+                    && System.currentTimeMillis() - CLOCK_SKEW.toMillis()
+                            < known.claims().expiresMillis()
+                    && keys.getKeys().containsAll(known.signers()))
+                return CompletableFuture.completedFuture(known.claims());
+            // The issuer may have begun to sign with a new key.
+            return inTurn(
+                            address,
+                            () -> signersOf(token, keys).isEmpty()
+                                    ? Optional.<Claims>empty()
+                                    : Optional.of(verify(trusted, token, keys)))
+                    .thenCompose(claims -> claims.map(CompletableFuture::completedFuture)
+                            .orElseGet(() -> trusted.keys()
+                                    .fetchedAnew()
+                                    .thenCompose(newer -> inTurn(address, () -> verify(trusted, token, newer)))));
+        });
+    }
 
-private <T> CompletableFuture<T> inTurn(String address, Supplier<T> work) {
-try {
-return CompletableFuture.supplyAsync(work, check -> checks.add(address, check));
-} catch (RejectedExecutionException _) {
-return CompletableFuture.failedFuture(SluiceException.rejected("too many new tokens from this address are waiting to be checked"));
-}
-}
+    private <T> CompletableFuture<T> inTurn(String address, Supplier<T> work) {
+        try {
+            return CompletableFuture.supplyAsync(work, check -> checks.add(address, check));
+        } catch (RejectedExecutionException _) {
+            return CompletableFuture.failedFuture(
+                    SluiceException.rejected("too many new tokens from this address are waiting to be checked"));
+        }
+    }
 
-private static List<JWK> signersOf(String token, JWKSet keys) {
-try {
-return new JWKSelector(JWKMatcher.forJWSHeader(SignedJWT.parse(token).getHeader())).select(keys);
-} catch (ParseException | RuntimeException | StackOverflowError _) {
-throw notSigned();
-}
-}
+    private static List<JWK> signersOf(String token, JWKSet keys) {
+        try {
+            return new JWKSelector(
+                            JWKMatcher.forJWSHeader(SignedJWT.parse(token).getHeader()))
+                    .select(keys);
+        } catch (ParseException | RuntimeException | StackOverflowError _) {
+            throw notSigned();
+        }
+    }
 
-private static Claims verify(Issuer trusted, String token, JWKSet keys) {
-List<JWK> signers = signersOf(token, keys);
-if (signers.isEmpty()) throw refused("its key is not among the issuer's");
-JsonNode all = signedClaims(trusted, token, signers);
-// The library asks only that these be named, and they may be null.
-String subject = all.path("sub").asText("");
-if (subject.isEmpty() || !all.path("exp").isNumber()) throw refused("it needs the claims [sub] and [exp]");
-// It also lets a time overflow, so that the far past passes for the future.
-long now = System.currentTimeMillis();
-if (millisOf(all.path("exp")) <= now - CLOCK_SKEW.toMillis()) throw refused("it has expired");
-if (millisOf(all.path("nbf")) > now + CLOCK_SKEW.toMillis()) throw refused("it is not valid yet");
-String claim = trusted.rolesClaim();
-List<String> roles = JsonOptions.oneOrMany(claim.startsWith("/") ? all.at(claim) : all.get(claim)).stream().filter(JsonNode::isTextual).map(JsonNode::asText).toList();
-var claims = new Claims(subject, Set.copyOf(roles), millisOf(all.path("exp")));
-trusted.good().put(token, new Good(claims, signers));
-return claims;
-}
+    private static Claims verify(Issuer trusted, String token, JWKSet keys) {
+        List<JWK> signers = signersOf(token, keys);
+        if (signers.isEmpty()) throw refused("its key is not among the issuer's");
+        JsonNode all = signedClaims(trusted, token, signers);
+        // The library asks only that these be named, and they may be null.
+        String subject = all.path("sub").asText("");
+        if (subject.isEmpty() || !all.path("exp").isNumber()) throw refused("it needs the claims [sub] and [exp]");
+        // It also lets a time overflow, so that the far past passes for the future.
+        long now = System.currentTimeMillis();
+        if (millisOf(all.path("exp")) <= now - CLOCK_SKEW.toMillis()) throw refused("it has expired");
+        if (millisOf(all.path("nbf")) > now + CLOCK_SKEW.toMillis()) throw refused("it is not valid yet");
+        String claim = trusted.rolesClaim();
+        List<String> roles = JsonOptions.oneOrMany(claim.startsWith("/") ? all.at(claim) : all.get(claim)).stream()
+                .filter(JsonNode::isTextual)
+                .map(JsonNode::asText)
+                .toList();
+        var claims = new Claims(subject, Set.copyOf(roles), millisOf(all.path("exp")));
+        trusted.good().put(token, new Good(claims, signers));
+        return claims;
+    }
 
-/** The cast saturates. */
-private static long millisOf(JsonNode seconds) { return (long) (seconds.asDouble() * 1_000); }
+    /** The cast saturates. */
+    private static long millisOf(JsonNode seconds) {
+        return (long) (seconds.asDouble() * 1_000);
+    }
 
-private static JsonNode signedClaims(Issuer trusted, String token, List<JWK> signers) {
-try {
-SignedJWT signed = SignedJWT.parse(token);
-var _ = trusted.processor().process(signed, new JWKSecurityContext(signers));
-return Json.MAPPER.valueToTree(signed.getPayload().toJSONObject());
-} catch (BadJWTException e) {
-// Its signature was good, so a stranger has no say in this text.
-throw refused(String.valueOf(e.getMessage()));
-} catch (ParseException | BadJOSEException | JOSEException | RuntimeException | StackOverflowError _) {
-throw notSigned();
-}
-}
+    private static JsonNode signedClaims(Issuer trusted, String token, List<JWK> signers) {
+        try {
+            SignedJWT signed = SignedJWT.parse(token);
+            var _ = trusted.processor().process(signed, new JWKSecurityContext(signers));
+            return Json.MAPPER.valueToTree(signed.getPayload().toJSONObject());
+        } catch (BadJWTException e) {
+            // Its signature was good, so a stranger has no say in this text.
+            throw refused(String.valueOf(e.getMessage()));
+        } catch (ParseException | BadJOSEException | JOSEException | RuntimeException | StackOverflowError _) {
+            throw notSigned();
+        }
+    }
 
-private static SluiceException notSigned() { return refused("it is not a JWT that the issuer has signed with RSA or ECDSA"); }
+    private static SluiceException notSigned() {
+        return refused("it is not a JWT that the issuer has signed with RSA or ECDSA");
+    }
 
     private static SluiceException refused(String why) {
         return Refusals.unauthorized("the bearer token was refused: " + why);

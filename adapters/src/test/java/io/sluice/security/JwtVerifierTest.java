@@ -1,10 +1,5 @@
 package io.sluice.security;
 
-import java.io.IOException;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,12 +16,17 @@ import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.sun.net.httpserver.HttpServer;
 import io.sluice.error.SluiceException;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -43,7 +43,7 @@ final class JwtVerifierTest {
 
     private final AtomicLong now = new AtomicLong();
 
-@AutoClose
+    @AutoClose
     private final JwtVerifier verifier = new JwtVerifier(now::get);
 
     @BeforeAll
@@ -127,9 +127,12 @@ final class JwtVerifierTest {
             served.set(other);
             assertThat(statusOf(signed(other, GOOD))).isEqualTo(200);
             List<String> strangers = new ArrayList<>();
-for (int i = 0; i < 20; i++) strangers.add(signed(new RSAKey.Builder(issuer).keyID("x" + i).build(), GOOD));
-var verdicts = strangers.stream().map(token -> verifier.claimsOf(token, "here")).toList();
-for (var verdict : verdicts) assertThat(statusOf(verdict)).isEqualTo(401);
+            for (int i = 0; i < 20; i++)
+                strangers.add(signed(new RSAKey.Builder(issuer).keyID("x" + i).build(), GOOD));
+            var verdicts = strangers.stream()
+                    .map(token -> verifier.claimsOf(token, "here"))
+                    .toList();
+            for (var verdict : verdicts) assertThat(statusOf(verdict)).isEqualTo(401);
             assertThat(fetches).hasValueLessThan(4);
         } finally {
             server.stop(0);
@@ -137,63 +140,69 @@ for (var verdict : verdicts) assertThat(statusOf(verdict)).isEqualTo(401);
     }
 
     @Test
-void aTokenIsNeverCalledInvalidForAnOutageAndWorksOnceItsIssuerIsBack() throws JOSEException {
-AtomicReference<RSAKey> served = serve(null);
-String token = signed(issuer, GOOD);
-for (int i = 0; i < 4; i++) assertThat(statusAfter(Duration.ofSeconds(1), token)).isEqualTo(503);
+    void aTokenIsNeverCalledInvalidForAnOutageAndWorksOnceItsIssuerIsBack() throws JOSEException {
+        AtomicReference<RSAKey> served = serve(null);
+        String token = signed(issuer, GOOD);
+        for (int i = 0; i < 4; i++)
+            assertThat(statusAfter(Duration.ofSeconds(1), token)).isEqualTo(503);
 
-served.set(issuer);
-assertThat(statusOf(token)).isEqualTo(200);
-}
+        served.set(issuer);
+        assertThat(statusOf(token)).isEqualTo(200);
+    }
 
-@Test
-void aRememberedTokenEndsFiveMinutesAfterItsKeyWasLastFetched() throws JOSEException {
-AtomicReference<RSAKey> served = serve(issuer);
-assertThat(statusOf(signed(issuer, GOOD.replace("ann", "bob")))).isEqualTo(200);
-served.set(other);
-String token = signed(issuer, GOOD);
+    @Test
+    void aRememberedTokenEndsFiveMinutesAfterItsKeyWasLastFetched() throws JOSEException {
+        AtomicReference<RSAKey> served = serve(issuer);
+        assertThat(statusOf(signed(issuer, GOOD.replace("ann", "bob")))).isEqualTo(200);
+        served.set(other);
+        String token = signed(issuer, GOOD);
 
-assertThat(statusAfter(Duration.ofMinutes(3), token)).isEqualTo(200);
-assertThat(statusAfter(Duration.ofMinutes(2), token)).isEqualTo(401);
-}
+        assertThat(statusAfter(Duration.ofMinutes(3), token)).isEqualTo(200);
+        assertThat(statusAfter(Duration.ofMinutes(2), token)).isEqualTo(401);
+    }
 
-@Test
-void keysCountForAnHourWhileTheirAddressFails() throws JOSEException {
-AtomicReference<RSAKey> served = serve(issuer);
-String token = signed(issuer, GOOD);
-assertThat(statusOf(token)).isEqualTo(200);
-served.set(null);
+    @Test
+    void keysCountForAnHourWhileTheirAddressFails() throws JOSEException {
+        AtomicReference<RSAKey> served = serve(issuer);
+        String token = signed(issuer, GOOD);
+        assertThat(statusOf(token)).isEqualTo(200);
+        served.set(null);
 
-assertThat(statusAfter(Duration.ofMinutes(59), token)).isEqualTo(200);
-assertThat(statusAfter(Duration.ofSeconds(1), signed(other, GOOD))).isEqualTo(503);
-assertThat(statusAfter(Duration.ofMinutes(1), token)).isEqualTo(503);
-}
+        assertThat(statusAfter(Duration.ofMinutes(59), token)).isEqualTo(200);
+        assertThat(statusAfter(Duration.ofSeconds(1), signed(other, GOOD))).isEqualTo(503);
+        assertThat(statusAfter(Duration.ofMinutes(1), token)).isEqualTo(503);
+    }
 
-/** The issuer is down while it has null. */
-private AtomicReference<RSAKey> serve(RSAKey first) {
-AtomicReference<RSAKey> served = new AtomicReference<>(first);
-verifier.trust(new JwtSettings("idp", "sluice", "roles", () -> {
-RSAKey key = served.get();
-if (key == null) throw new IOException("down");
-return new JWKSet(key);
-}));
-return served;
-}
+    /** The issuer is down while it has null. */
+    private AtomicReference<RSAKey> serve(RSAKey first) {
+        AtomicReference<RSAKey> served = new AtomicReference<>(first);
+        verifier.trust(new JwtSettings("idp", "sluice", "roles", () -> {
+            RSAKey key = served.get();
+            if (key == null) throw new IOException("down");
+            return new JWKSet(key);
+        }));
+        return served;
+    }
 
-private int statusAfter(Duration time, String token) {
-now.addAndGet(time.toMillis());
-return statusOf(token);
-}
+    private int statusAfter(Duration time, String token) {
+        now.addAndGet(time.toMillis());
+        return statusOf(token);
+    }
 
-@Test void keysThatCouldBeForgedOnTheWayOrByANodeAreRefused() {
+    @Test
+    void keysThatCouldBeForgedOnTheWayOrByANodeAreRefused() {
         assertThatThrownBy(() -> trust("'jwks_url':'http://idp.invalid/keys'")).hasMessageContaining("https");
         assertThatThrownBy(() -> trust("'jwks':{'keys':[{'kty':'oct','k':'c2VjcmV0'}]}"))
                 .hasMessageContaining("no public key");
     }
 
-    private int statusOf(String token) { return statusOf(verifier.claimsOf(token, "here")); }
+    private int statusOf(String token) {
+        return statusOf(verifier.claimsOf(token, "here"));
+    }
 
-private static int statusOf(CompletableFuture<?> verdict) { try { verdict.join();
+    private static int statusOf(CompletableFuture<?> verdict) {
+        try {
+            verdict.join();
             return 200;
         } catch (CompletionException e) {
             return ((SluiceException) e.getCause()).status();

@@ -32,6 +32,13 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hc.client5.http.impl.auth.CredentialsProviderBuilder;
 import org.apache.hc.client5.http.impl.nio.PoolingAsyncClientConnectionManagerBuilder;
@@ -157,6 +164,113 @@ class AccessIT {
             }
         }));
         checks.assertAll();
+    }
+
+    /** Each name leads nowhere when its request is admitted, and to B's index by the time that it is used. */
+    @Test
+    void noRouteFollowsAnAliasThatIsMadeAfterItsHeaders() throws InterruptedException {
+        Sender k = admin.withKeyFor(role("k-*", "all"));
+        List<String> templates = routes().filter(
+                        route -> route.at("/privileges/cluster").isEmpty())
+                .flatMap(route -> route.path("paths")
+                        .valueStream()
+                        .map(JsonNode::asText)
+                        .filter(path -> path.contains("{index}") && !path.startsWith("HEAD"))
+                        .limit(1))
+                .toList();
+        CountDownLatch admitted = new CountDownLatch(templates.size());
+        CompletableFuture<Void> made = new CompletableFuture<>();
+        Map<String, CompletableFuture<Response>> answers = new TreeMap<>();
+        for (String template : templates) {
+            String line = template.replace("{index}", "k-late")
+                    .replace("{target}", "k-new")
+                    .replaceAll("\\{\\w+}", "k-1")
+                    .replace("_field_caps", "_field_caps?fields=*")
+                    .replace("point_in_time", "point_in_time?keep_alive=1m");
+            answers.put(
+                    line,
+                    CompletableFuture.supplyAsync(
+                            () -> k.sendLate(line, bodyFor(template), () -> {
+                                admitted.countDown();
+                                made.join();
+                            }),
+                            Thread::startVirtualThread));
+        }
+        assertThat(admitted.await(1, TimeUnit.MINUTES)).isTrue();
+        admin.send("PUT /" + THEIRS + "/_alias/k-late").ok();
+        made.complete(null);
+        answers.values().forEach(CompletableFuture::join);
+        admin.send("DELETE /" + THEIRS + "/_alias/k-late").ok();
+
+        assertThat(answers).hasSizeGreaterThan(40);
+        SoftAssertions.assertSoftly(checks -> answers.forEach(
+                (line, answer) -> checks.assertThat(answer.join().body())
+                        .as(line)
+                        .doesNotContain(SECRET, THEIRS)
+                        .contains(line.equals("PUT /k-late") ? "exists as alias" : "security_exception")));
+        assertThat(k.send("GET /_cat/indices").body()).isBlank();
+    }
+
+    /** The least that gets a route as far as its index. */
+    private static String bodyFor(String template) {
+        return switch (template.replaceAll("/\\{\\w+}", "").replaceAll("^\\w+ ?/?", "")) {
+            case "_bulk" -> "{'index':{}}\n{}\n";
+            case "_msearch" -> "{}\n{}\n";
+            case "_msearch/template" -> "{}\n{'source':{}}\n";
+            case "_search/template" -> "{'source':{}}";
+            case "_mget" -> "{'ids':['1']}";
+            case "_update", "_termvectors" -> "{'doc':{}}";
+            case "_mtermvectors" -> "{'docs':[{'doc':{}}]}";
+            case "_delete_by_query", "_explain" -> "{'query':{'match_all':{}}}";
+            case "_rank_eval" -> "{'metric':{'dcg':{}},'requests':[{'id':'q','ratings':[],'request':{}}]}";
+            case "_rewind" -> "{'to':'now'}";
+            case "_analyze" -> "{'text':'a'}";
+            case "_doc", "_create", "_mapping" -> template.matches("P.*") ? "{}" : "";
+            case "_settings" -> template.matches("P.*") ? "{'max_result_window':5}" : "";
+            default -> "";
+        };
+    }
+
+    @Test
+    void noChangeReachesAnAliasOfAnotherTeamsIndex() {
+        Sender n = admin.withKeyFor(role("n-*", "all"));
+        n.send("PUT /n-1/_doc/1", "{}").ok();
+        n.send("POST /n-1/_rebuild/n-2", "{'aliases':{'n-taken':{}}}").ok();
+        admin.send("PUT /o-1", "{'aliases':{'n-taken':{}}}").ok();
+        for (Sender switcher : List.of(n, admin))
+            assertThat(switcher.send("POST /n-1/_rebuild/n-2/_switch").status()).isEqualTo(403);
+        n.send("DELETE /n-2").ok();
+
+        admin.send("PUT /n-1/_alias/n-taken").ok();
+        assertThat(n.send("DELETE /n-1/_alias/n-t*").status()).isEqualTo(403);
+        n.send("POST /n-1/_rebuild/n-3").ok();
+        assertThat(n.send("POST /n-1/_rebuild/n-3/_switch").status()).isEqualTo(403);
+        assertThat(admin.send("GET /_alias/n-taken").ok().fieldNames())
+                .toIterable()
+                .containsOnly("n-1", "o-1");
+        admin.send("POST /n-1/_rebuild/n-3/_switch").ok();
+    }
+
+    @Test
+    void schedulesAreAnAdminsAndSoAreTheTemplatesThatGiveThem() {
+        Sender p = admin.withKeyFor(role("p-*", "all"));
+        admin.send(
+                        "PUT /_index_template/p",
+                        "{'index_patterns':['p-kept*'],'template':{'settings':{'snapshot.interval':'1d'},'aliases':{'everything':{}}}}")
+                .ok();
+        p.send("PUT /p-kept").ok();
+        p.send("PUT /p-kept/_settings", "{'max_result_window':5,'snapshot.interval':'1d'}")
+                .ok();
+        String often = "{'settings':{'snapshot.interval':'1h'}}";
+
+        for (Response answer : List.of(
+                p.send("PUT /p-kept/_settings", "{'snapshot.retention':'1s'}"),
+                p.send("PUT /p-kept/_settings", "{'snapshot.interval':null}"),
+                p.send("PUT /p-new", often),
+                p.send("POST /p-kept/_clone/p-new", often),
+                p.send("POST /p-kept/_rebuild/p-new", often)))
+            assertThat(answer.status()).as(answer.body()).isEqualTo(403);
+        p.send("POST /p-kept/_clone/p-new").ok();
     }
 
     @Test
@@ -308,6 +422,7 @@ class AccessIT {
                     thief.send("POST /_search/scroll", scroll),
                     thief.send("DELETE /_search/scroll", scroll),
                     thief.send("POST /_search", search),
+                    thief.send("POST /_search", "{'pit':{'keep_alive':'24h','id':" + pit + "}}"),
                     thief.send("POST /_msearch", "{}\n" + search + "\n"),
                     thief.send("DELETE /_search/point_in_time", "{'pit_id':[" + pit + "]}")))
                 assertThat(answer.body()).contains("security_exception").doesNotContain(SECRET, THEIRS);
@@ -315,6 +430,8 @@ class AccessIT {
             thief.send("DELETE /_search/point_in_time/_all").ok();
             thief.send("DELETE /_search/scroll/_all");
         }
+        assertThat(b.send("GET /_search/point_in_time/_all").ok().findValuesAsText("keep_alive"))
+                .containsExactly("60000");
         Sender successor = admin.withKeyFor(role("b-*", "read"));
         assertThat(successor.send("POST /_search", search).body()).contains(SECRET);
         successor.send("POST /_search/scroll", scroll).ok();
@@ -367,10 +484,50 @@ class AccessIT {
                 feed.send("POST /f-items/_delete_by_query", "{'query':{'match_all':{}}}"),
                 feed.send("DELETE /f-items")))
             assertThat(answer.status()).as(answer.body()).isEqualTo(403);
+        admin.send("PUT /f-items/_mapping", "{'properties':{'home':{'type':'geo_point'}}}")
+                .ok();
+        feed.send("POST /f-items/_update/1", "{'doc':{'home':{'lat':1,'lon':11.576124}}}")
+                .ok();
+        String bad = "{'doc':{'home':{'lat':999}}}";
+        assertThat(admin.send("POST /f-items/_update/1", bad).body()).contains("11.576124");
+        for (Response answer : List.of(
+                feed.send("POST /f-items/_update/1", bad),
+                feed.send("POST /f-items/_bulk", "{'update':{'_id':'1'}}\n" + bad + "\n")))
+            assertThat(answer.body()).contains("home").doesNotContain("11.576124");
+        assertThat(feed.send("POST /f-items/_update/1", "{'doc':{'card':'" + SECRET + "'}}")
+                        .body())
+                .doesNotContain("noop");
         JsonNode bulk = feed.send(
                         "POST /_bulk", "{'index':{'_index':'b-made'}}\n{}\n{'index':{'_index':'f-items'}}\n{}\n")
                 .ok();
         assertThat(bulk.findValuesAsText("status")).containsExactly("403", "201");
+    }
+
+    @Test
+    void noTaskKeepsAValueThatMadeItFail() {
+        admin.send("PUT /s-1/_doc/1?refresh", "{'card':'" + SECRET + "'}").ok();
+        String numbers = "{'mappings':{'properties':{'card':{'type':'long'}}}}";
+        admin.send("PUT /s-numbers", numbers).ok();
+        String script = "'script':'Integer.parseInt(ctx._source.card)'";
+        List<String> tasks = Stream.of(
+                        admin.send(
+                                "POST /_reindex?wait_for_completion=false",
+                                "{'source':{'index':'s-1'},'dest':{'index':'s-numbers'}}"),
+                        admin.send(
+                                "POST /_reindex?wait_for_completion=false",
+                                "{'source':{'index':'s-1'},'dest':{'index':'s-2'}," + script + "}"),
+                        admin.send("POST /s-1/_update_by_query?wait_for_completion=false", "{" + script + "}"),
+                        admin.send("POST /s-1/_rebuild/s-3", numbers))
+                .map(answer -> answer.ok().path("task").asText())
+                .toList();
+        admin.send("POST /s-1/_rebuild/s-3/_switch?accept_data_loss=true").ok();
+
+        for (String task : tasks) {
+            JsonNode ended =
+                    admin.send("GET /_tasks/" + task + "?wait_for_completion").ok();
+            assertThat(ended.at("/response/failures/0/id").asText()).isEqualTo("1");
+            assertThat(ended.toString()).doesNotContain(SECRET);
+        }
     }
 
     @Test
@@ -631,6 +788,85 @@ class AccessIT {
                             SECRET,
                             key.path("api_key").asText(),
                             key.path("encoded").asText());
+        }
+
+        @Test
+        void aChangeIsListedWholeWithItsRealOutcome() {
+            JsonNode key = admin.makeKey(role("q-*", "all"), "").ok();
+            Sender q = admin.holding(key);
+            q.send("PUT /q-1", "{'aliases':{'q-routing':{'routing':'" + SECRET + "'}}}")
+                    .ok();
+            q.send("PUT /q-*/_settings", "{'max_result_window':5}").ok();
+            String task = q.send("POST /q-1/_rebuild/q-2").ok().path("task").asText();
+            q.send("POST /_tasks/" + task + "/_cancel?wait_for_completion&timeout=0ms");
+            q.send("DELETE /" + "q-absent,".repeat(200) + "q-1?ignore_unavailable")
+                    .ok();
+
+            eventually(() -> {
+                List<JsonNode> own = lines("changes").stream()
+                        .filter(line -> line.path("user").equals(key.path("id")) && line.has("status"))
+                        .toList();
+                assertThat(own.stream().map(line -> line.path("action").asText()))
+                        .containsExactly(
+                                "indices.create",
+                                "indices.put_settings",
+                                "indices.rebuild",
+                                "tasks.cancel",
+                                "indices.delete");
+                assertThat(own.get(0).path("request").toString()).contains("q-routing");
+                assertThat(own.get(1).path("changes").toString()).contains("q-1", "max_result_window");
+                assertThat(own.get(4).path("index").asText()).endsWith("q-1");
+                assertThat(own.get(4).at("/changes/0/index").asText()).isEqualTo("q-1");
+                assertThat(own.toString()).doesNotContain(SECRET);
+            });
+        }
+
+        @Test
+        void aBulksLineHasOnlyTheDeletionsThatWereTaken() {
+            JsonNode key = admin.makeKey(role("t-*", "all"), "").ok();
+            Sender t = admin.holding(key);
+            t.send("PUT /t-items/_doc/1", "{}").ok();
+            String deletion = "{'delete':{'_index':'X','_id':'1'}}\n";
+            String madeUp = IntStream.range(0, 1_000)
+                    .mapToObj(n -> deletion.replace("X", "t-" + n))
+                    .collect(Collectors.joining());
+            t.send("POST /_bulk", deletion.replace("X", "b-live").repeat(1_000)).ok();
+            t.send("POST /_bulk", madeUp).ok();
+            t.send(
+                            "POST /_bulk",
+                            madeUp + deletion.replace("X", "x".repeat(1_100_000)) + deletion.replace("X", "t-items"))
+                    .ok();
+            t.send(
+                            "POST /t-items/_rank_eval",
+                            "{'metric':{'dcg':{}},'requests':[{'id':'q','ratings':[],'request':{'indices_boost':[{'b-live':2}]}}]}")
+                    .ok();
+
+            eventually(() -> {
+                assertThat(lines("changes"))
+                        .filteredOn(line -> line.path("user").equals(key.path("id")) && line.has("status"))
+                        .extracting(line -> line.path("deletions") + " " + line.path("indices"))
+                        .containsExactly("1 [\"t-items\"]");
+                assertThat(lines("refusals"))
+                        .filteredOn(line -> line.path("user").equals(key.path("id")))
+                        .extracting(line -> line.path("event").asText() + " "
+                                + line.path("action").asText())
+                        .containsExactly("denied bulk", "rejected bulk", "denied bulk", "denied rank_eval");
+            });
+        }
+
+        /** So that a new route which changes something cannot stay out of the log by its role. */
+        @Test
+        void everyRouteThatManagesLeavesALine() {
+            List<JsonNode> managing = routes().filter(
+                            route -> route.path("role").asText().equals("admin"))
+                    .filter(route -> !route.at("/paths/0").asText().startsWith("GET"))
+                    .toList();
+            for (JsonNode route : managing)
+                admin.send(route.at("/paths/0").asText().replaceAll("\\{\\w+}", "r-1") + "?unknown");
+
+            eventually(() -> assertThat(lines("refusals").stream().map(line -> line.path("action")))
+                    .containsAll(
+                            managing.stream().map(route -> route.path("name")).toList()));
         }
 
         @Test

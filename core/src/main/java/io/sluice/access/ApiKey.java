@@ -29,6 +29,11 @@ public record ApiKey(
     /** Its tags, lengths and times. */
     private static final int FIXED_BYTES = 40;
 
+    /** It parses them each time. */
+    public Grants grants() {
+        return RoleDescriptors.parseAll(RoleDescriptors.tree(descriptors));
+    }
+
     public boolean isRevoked() {
         return revokedMillis != 0;
     }

@@ -63,7 +63,10 @@ final class ChangeBatch {
         long bytes = heapBytes(stored);
         for (Change change : changes) {
             try {
-                Catalog next = Following.noteOwnChanges(catalog, Region.guard(catalog, change.function.apply(catalog)));
+                Catalog asked = change.function.apply(catalog);
+                // Before any other rule, whose refusal might name an index that the author may not know of.
+                change.terms.author().review(catalog, asked);
+                Catalog next = Following.noteOwnChanges(catalog, Region.guard(catalog, asked));
                 requireNewVersions(catalog, next);
                 long growth = growth(catalog, next, ChangeBatch::heapBytes);
                 requireRoom(catalog, next, bytes, growth);
@@ -94,8 +97,12 @@ final class ChangeBatch {
     /** A refusal may rest on an earlier change of the batch, so it holds only once that is stored. */
     void onStored(CatalogDelta delta) {
         for (Change change : changes) {
-            if (change.refusal == null) change.outcome.complete(delta);
-            else change.outcome.completeExceptionally(change.refusal);
+            if (change.refusal == null) {
+                change.terms.author().onStored();
+                change.outcome.complete(delta);
+            } else {
+                change.outcome.completeExceptionally(change.refusal);
+            }
         }
     }
 

@@ -10,18 +10,22 @@ import io.sluice.runtime.Deadline;
  * @param settlesDoubt whether the catalog is written even if the change is in place already. Any node may have a PUT on its way that it has
  *     given up. Only a write makes that one's condition fail, so that it cannot undo what a client is about to be told.
  */
-public record ChangeTerms(Deadline deadline, boolean settlesDoubt) {
+public record ChangeTerms(Deadline deadline, boolean settlesDoubt, ChangeAuthor author) {
     /** For the cluster's own work. */
     public static final ChangeTerms NONE = onTheWay(Deadline.NONE);
 
     /** For a change that a client asked for. */
     public static ChangeTerms asked(Deadline deadline) {
-        return new ChangeTerms(deadline, true);
+        return new ChangeTerms(deadline, true, ChangeAuthor.CLUSTER);
     }
 
     /** For one that a write needs first, such as a new field. */
     public static ChangeTerms onTheWay(Deadline deadline) {
-        return new ChangeTerms(deadline, false);
+        return new ChangeTerms(deadline, false, ChangeAuthor.CLUSTER);
+    }
+
+    public ChangeTerms by(ChangeAuthor sender) {
+        return new ChangeTerms(deadline, settlesDoubt, sender);
     }
 
     void requireInTime() {

@@ -1,10 +1,8 @@
 package io.sluice.snapshot;
 
-import io.sluice.catalog.IndexOrigin;
-import java.util.HashMap;
-import java.util.Map;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.IndexOrigin;
 import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.ScheduledSnapshot;
 import io.sluice.catalog.SnapshotEntry.State;
@@ -12,7 +10,9 @@ import io.sluice.catalog.SnapshotTimetable;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Expiry;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /** Decides which scheduled snapshots go. Thread-safe, since changes of the catalog are worked out on other threads. */
@@ -52,7 +52,7 @@ final class SnapshotRetention {
         Catalog catalog = ScheduledSnapshot.withPresentRetentions(stored);
         RetentionHolds holds = catalog.holds();
         Set<String> haveNewer = new HashSet<>();
-Map<String, Long> ofSuccessors = retentionsOfSuccessors(catalog);
+        Map<String, Long> ofSuccessors = retentionsOfSuccessors(catalog);
         for (ScheduledSnapshot snapshot : ScheduledSnapshot.in(catalog).reversed()) {
             if (snapshot.is(State.FAILED) && watchedMillis(snapshot) >= retryMillis)
                 holds = holds.without(snapshot.entry());
@@ -63,8 +63,14 @@ Map<String, Long> ofSuccessors = retentionsOfSuccessors(catalog);
             if (isLast && index == null && !snapshot.outlivesIndex())
                 holds = snapshot.outlivingIndex(
                         holds, expiry.latestNow(), Math.max(snapshot.retentionMillis(), AFTER_DELETION.toMillis()));
-            else if (expiry.isOlder(Stage.of(snapshot), snapshot.sinceMillis(), snapshot.outlivesIndex() ? Math.min(snapshot.retentionMillis(), ofSuccessors.getOrDefault(snapshot.indexUuid(), Long.MAX_VALUE)) : snapshot.retentionMillis()))
-                holds = holds.without(snapshot.entry());
+            else if (expiry.isOlder(
+                    Stage.of(snapshot),
+                    snapshot.sinceMillis(),
+                    snapshot.outlivesIndex()
+                            ? Math.min(
+                                    snapshot.retentionMillis(),
+                                    ofSuccessors.getOrDefault(snapshot.indexUuid(), Long.MAX_VALUE))
+                            : snapshot.retentionMillis())) holds = holds.without(snapshot.entry());
         }
         return catalog.with(holds);
     }
@@ -73,18 +79,21 @@ Map<String, Long> ofSuccessors = retentionsOfSuccessors(catalog);
      * By the uuid of each index that a rebuild has replaced with one that has a good snapshot of its own. Deleting such an index is no
      * mistake but the last step of an erasure, so its schedule simply goes on in its successor.
      */
-private static Map<String, Long> retentionsOfSuccessors(Catalog catalog) {
-Map<String, Long> retentions = new HashMap<>();
-for (ScheduledSnapshot snapshot : ScheduledSnapshot.in(catalog)) {
-IndexMetadata index = catalog.byUuid(snapshot.indexUuid());
-if (!snapshot.is(State.SUCCESS) || index == null || index.definition().damage() != null) continue;
-IndexOrigin origin = index.origin();
-if (origin.switchPoint() != null && !origin.branched()) retentions.merge(origin.sourceUuid(), snapshot.retentionMillis(), Math::max);
-}
-return retentions;
-}
+    private static Map<String, Long> retentionsOfSuccessors(Catalog catalog) {
+        Map<String, Long> retentions = new HashMap<>();
+        for (ScheduledSnapshot snapshot : ScheduledSnapshot.in(catalog)) {
+            IndexMetadata index = catalog.byUuid(snapshot.indexUuid());
+            if (!snapshot.is(State.SUCCESS)
+                    || index == null
+                    || index.definition().damage() != null) continue;
+            IndexOrigin origin = index.origin();
+            if (origin.switchPoint() != null && !origin.branched())
+                retentions.merge(origin.sourceUuid(), snapshot.retentionMillis(), Math::max);
+        }
+        return retentions;
+    }
 
-private static boolean mayHaveSchedule(IndexMetadata index) {
+    private static boolean mayHaveSchedule(IndexMetadata index) {
         return index.definition().damage() != null
                 || SnapshotTimetable.of(index.settings()).intervalMillis() > 0;
     }

@@ -2,6 +2,7 @@ package io.sluice.searchbox;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.sluice.access.Scope;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.id.ShardId;
@@ -76,7 +77,7 @@ final class BareNode implements LocalCopies, Closeable {
         parts.push(searches::close);
         IndexResolver resolver = new IndexResolver(catalog);
         DocumentEndpoints documents =
-                new DocumentEndpoints(writes, resolver, (name, _) -> resolver.forWrite(name), schemas);
+                new DocumentEndpoints(writes, resolver, (name, _) -> resolver.forWrite(name, Scope.ALL), schemas);
         for (Route route : documents.routes()) routes.put(route.name(), route);
         for (Route route : new SearchEndpoints(searches, resolver, documents::source).routes())
             routes.put(route.name(), route);

@@ -1,11 +1,11 @@
 package io.sluice.sim;
 
-import io.sluice.catalog.IndexOrigin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.IndexOrigin;
 import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Keys;
@@ -101,24 +101,30 @@ final class ScheduleSimulationTest implements SimBucket.Observer {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void anIndexThatARebuildHasReplacedKeepsNoSnapshotBeyondItsRetention(boolean wasSplit) {
-rig = new BackupRig(0, directory);
-rig.bucket.observe(this);
-recreate();
-rig.world.runFor(3 * INTERVAL_MILLIS);
-retentions.put("heir", 100_000L);
-IndexMetadata heir = scheduled(CatalogClients.index("heir", 1, 5_000, "{}").copy("heir", "heir", 0), 100_000);
-IndexOrigin origin = heir.origin().withSource(uuid, wasSplit, List.of()).with(new IndexOrigin.SwitchPoint(List.of(), List.of(), 0));
-changeBetweenSnapshots(catalog -> catalog.without(catalog.byUuid(uuid)).with(heir.with(origin)));
-rig.world.runFor(90_000);
-assertThat(violations).isEmpty();
-rig.world.runFor(60_000);
+    @ValueSource(booleans = {false, true})
+    void anIndexThatARebuildHasReplacedKeepsNoSnapshotBeyondItsRetention(boolean wasSplit) {
+        rig = new BackupRig(0, directory);
+        rig.bucket.observe(this);
+        recreate();
+        rig.world.runFor(3 * INTERVAL_MILLIS);
+        retentions.put("heir", 100_000L);
+        IndexMetadata heir =
+                scheduled(CatalogClients.index("heir", 1, 5_000, "{}").copy("heir", "heir", 0), 100_000);
+        IndexOrigin origin = heir.origin()
+                .withSource(uuid, wasSplit, List.of())
+                .with(new IndexOrigin.SwitchPoint(List.of(), List.of(), 0));
+        changeBetweenSnapshots(catalog -> catalog.without(catalog.byUuid(uuid)).with(heir.with(origin)));
+        rig.world.runFor(90_000);
+        assertThat(violations).isEmpty();
+        rig.world.runFor(60_000);
 
-assertThat(taken.values()).filteredOn(each -> each.indexUuid().equals(uuid)).hasSize(wasSplit ? 1 : 0);
-}
+        assertThat(taken.values())
+                .filteredOn(each -> each.indexUuid().equals(uuid))
+                .hasSize(wasSplit ? 1 : 0);
+    }
 
-@Test void aRaisedRetentionOutlastsAScheduleThatIsRemovedAtOnce() {
+    @Test
+    void aRaisedRetentionOutlastsAScheduleThatIsRemovedAtOnce() {
         rig = new BackupRig(0, directory);
         rig.bucket.observe(this);
         recreate();
@@ -211,7 +217,11 @@ assertThat(taken.values()).filteredOn(each -> each.indexUuid().equals(uuid)).has
             if (entry.state() == SnapshotEntry.State.SUCCESS)
                 taken.computeIfAbsent(
                         entry.uuid(),
-                        _ -> new Taken(catalog.indices().get(entry.indices().getFirst()).uuid(), rig.world.now()));
+                        _ -> new Taken(
+                                catalog.indices()
+                                        .get(entry.indices().getFirst())
+                                        .uuid(),
+                                rig.world.now()));
         }
         for (String snapshot : List.copyOf(taken.keySet())) {
             if (catalog.holds().lists(snapshot)) continue;

@@ -59,6 +59,17 @@ public final class ScriptErrors {
                 : failure;
     }
 
+    /** The same error with only its place and kind, since its message and its script may have anybody's data. Null if it is not a script's. */
+    public static @Nullable SluiceException withoutQuotes(SluiceException failure) {
+        Matcher parts = REASON.matcher(failure.reason());
+        if (!parts.matches()) return null;
+        return new SluiceException(
+                failure.status(),
+                failure.type(),
+                failure.reason().substring(0, parts.start("message")) + "its message is not kept\nfrom offset "
+                        + parts.group("offset") + ": \nof: ");
+    }
+
     /** The error in OpenSearch's form, or null if it is not a script's. */
     public static @Nullable ObjectNode describe(SluiceException failure) {
         Matcher parts = REASON.matcher(failure.reason());

@@ -19,7 +19,7 @@ public interface IndexCreator {
 
     /**
      * Creates a missing index from the templates, and then does as {@link IndexResolver#forWrite}. A 4xx says that it created none. It
-     * fails with a 503 at the deadline.
+     * fails with a 503 at the deadline. The name may have become an alias meanwhile, so the caller checks what it gets against its scope.
      */
     CompletableFuture<IndexTarget> createForWrite(String name, Deadline deadline);
 

@@ -35,7 +35,7 @@ public record IndexExpression(
         boolean expandOpen,
         boolean expandClosed,
         @Tag(value = 1, critical = true) @Nullable Scope scope) {
-    public static final IndexExpression EVERYTHING = lenient(List.of());
+    public static final IndexExpression EVERYTHING = lenient(List.of(), Scope.ALL);
 
     /** Each is compared with every index and alias. */
     private static final int MAX_PATTERNS = 1_000;
@@ -52,27 +52,18 @@ public record IndexExpression(
         parts = all ? List.of("*") : List.copyOf(parts);
     }
 
-    public IndexExpression(
-            List<String> parts,
-            boolean ignoreUnavailable,
-            boolean allowNoIndices,
-            boolean expandOpen,
-            boolean expandClosed) {
-        this(parts, ignoreUnavailable, allowNoIndices, expandOpen, expandClosed, null);
-    }
-
-    public static IndexExpression of(List<String> parts) {
-        return new IndexExpression(parts, false, true, true, false);
+    public static IndexExpression of(List<String> parts, Scope scope) {
+        return new IndexExpression(parts, false, true, true, false, scope.unlessAll());
     }
 
     /** One in which each part must match something. */
-    public static IndexExpression strict(List<String> parts) {
-        return new IndexExpression(parts, false, false, true, false);
+    public static IndexExpression strict(List<String> parts, Scope scope) {
+        return new IndexExpression(parts, false, false, true, false, scope.unlessAll());
     }
 
     /** One that takes whatever exists, open or closed. */
-    public static IndexExpression lenient(List<String> parts) {
-        return new IndexExpression(parts, true, true, true, true);
+    public static IndexExpression lenient(List<String> parts, Scope scope) {
+        return new IndexExpression(parts, true, true, true, true, scope.unlessAll());
     }
 
     public IndexExpression andClosed() {

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds indices in this node's cached catalog. The futures are normally complete already. Before it says that an index
  * is missing it reads the catalog again, since another node may just have created it.
+ *
+ * <p>Every lookup takes a {@link Scope}, and checks it in the very catalog that gives the answer. So an alias that is made or moved
+ * after a request was admitted leads that request nowhere new.
  */
 public final class IndexResolver {
     private final RecentCatalog catalogs;
@@ -61,18 +64,18 @@ public final class IndexResolver {
     }
 
     /** The one index that a name or alias stands for, to get a document from. */
-    public CompletableFuture<IndexTarget> single(String name) {
-        return single(name, Duration.ZERO);
+    public CompletableFuture<IndexTarget> single(String name, Scope scope) {
+        return single(name, scope, Duration.ZERO);
     }
 
     /** The same, for a search that may have asked for an older view. */
-    public CompletableFuture<IndexTarget> single(String name, Duration maxStaleness) {
-        return lookUp(catalog -> single(catalog, name).requireOpen(), maxStaleness);
+    public CompletableFuture<IndexTarget> single(String name, Scope scope, Duration maxStaleness) {
+        return lookUp(catalog -> single(catalog, name, scope).requireOpen(), maxStaleness);
     }
 
     /** The index that takes writes sent to a name or alias. {@link IndexCreator} also creates a missing one. */
-    public CompletableFuture<IndexTarget> forWrite(String name) {
-        return lookUp(catalog -> forWrite(catalog, name).requireWritable());
+    public CompletableFuture<IndexTarget> forWrite(String name, Scope scope) {
+        return lookUp(catalog -> forWrite(catalog, name, scope).requireWritable());
     }
 
     /** Asks the cached catalog, and the latest one if the answer is a 404. */
@@ -129,16 +132,16 @@ public final class IndexResolver {
                 scope, name, Wildcards.isPattern(name) ? List.of() : IndexExpression.ways(catalog, name), false);
     }
 
-    public static IndexTarget single(Catalog catalog, String name) {
-        List<IndexTarget> targets = named(catalog, name);
+    public static IndexTarget single(Catalog catalog, String name, Scope scope) {
+        List<IndexTarget> targets = named(catalog, name, scope);
         if (targets.size() == 1) return targets.getFirst();
         throw SluiceException.illegalArgument("alias [" + name + "] has more than one index associated with it "
                 + targets.stream().map(target -> target.index().name()).toList() + ", can't execute a single index op");
     }
 
-    public static IndexTarget forWrite(Catalog catalog, String name) {
+    public static IndexTarget forWrite(Catalog catalog, String name, Scope scope) {
         IndexMetadata written = catalog.writeIndexOf(name);
-        for (IndexTarget target : named(catalog, name)) {
+        for (IndexTarget target : named(catalog, name, scope)) {
             if (target.aliases().isEmpty()
                     || (written != null && written.uuid().equals(target.index().uuid()))) return target;
         }
@@ -147,7 +150,8 @@ public final class IndexResolver {
                 + " multiple indices without one being designated as a write index");
     }
 
-    private static List<IndexTarget> named(Catalog catalog, String name) {
+    private static List<IndexTarget> named(Catalog catalog, String name, Scope scope) {
+        requireWithin(catalog, name, scope);
         List<IndexExpression.Way> ways = Wildcards.isPattern(name) ? List.of() : IndexExpression.ways(catalog, name);
         if (ways.isEmpty()) throw SluiceException.indexNotFound(name);
         return ways.stream().map(IndexExpression.Way::target).toList();

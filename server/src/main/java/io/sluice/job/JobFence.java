@@ -6,6 +6,7 @@ import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.indices.metadata.Effects;
 import io.sluice.runtime.Deadline;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,13 +31,14 @@ public final class JobFence {
         this.followsAnother = followsAnother;
     }
 
-    /** The change, to be stored at once. It fails with a 404 if it adds an index that the job has created before. */
+    /** The change, to be stored at once. It fails with a 404 if it adds an index that the job has created before, and with a 403 if it is beyond the job's rights. */
     public UnaryOperator<Catalog> around(UnaryOperator<Catalog> change) {
         // While the record cannot be read, it is better to wait here than among the node's other changes.
         run.look();
         return before -> {
             Catalog after = change.apply(before);
             if (after.equals(before)) return before;
+            Effects.requireAllowed(run.rightsIn(before), before, after);
             run.requireStillRunner();
             Catalog noted = after;
             for (IndexMetadata index : after.indicesNotIn(before)) {

@@ -1,6 +1,11 @@
 package io.sluice.job;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.ApiKey;
+import io.sluice.access.Grants;
+import io.sluice.access.IndexPrivilege;
+import io.sluice.access.Rights;
+import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Envelope;
 import io.sluice.json.Json;
@@ -30,8 +35,15 @@ public record JobRecord(
      *
      * @param action names its {@link SearchJobKind}
      * @param origin the node that took the request
+     * @param rights of its sender. Null if it began below feature level 4
      */
-    public record Label(long id, String action, String description, String origin, Caller caller) {
+    public record Label(
+            long id,
+            String action,
+            String description,
+            String origin,
+            Caller caller,
+            @Tag(value = 1, critical = true) @Nullable Rights rights) {
         /** An id is its start and three random digits, which JavaScript's numbers still hold. */
         static final int IDS_PER_MILLI = 1_000;
 
@@ -46,6 +58,15 @@ public record JobRecord(
 
         public String taskId() {
             return origin + ":" + id;
+        }
+
+        /** What it may change. A job that has stored no rights goes by its key's. */
+        public Rights rightsIn(Catalog catalog) {
+            if (rights != null) return rights;
+            ApiKey key = catalog.extensions().keyring().key(caller.user());
+            if (key == null) return Rights.ALL;
+            Grants grants = key.grants();
+            return Rights.of(grants, grants.scope(IndexPrivilege.WRITE));
         }
     }
 
@@ -109,7 +130,7 @@ public record JobRecord(
     static JobRecord standIn(long id, Ending ending) {
         return new JobRecord(
                 0,
-                new Label(id, "", "", "", Caller.NONE),
+                new Label(id, "", "", "", Caller.NONE, null),
                 new Runner("", 0),
                 new Wishes(Wishes.UNLIMITED, false),
                 Progress.none(Json.object()),

@@ -1,5 +1,6 @@
 package io.sluice.job;
 
+import io.sluice.access.Rights;
 import io.sluice.catalog.ChangeTerms;
 import io.sluice.load.Caller;
 import io.sluice.runtime.Deadline;
@@ -12,4 +13,8 @@ import java.util.function.BooleanSupplier;
  * @param isAwaited whether the client surely still waits for the answer
  * @param terms on which the request itself may change the catalog
  */
-public record JobRequest(Caller caller, Deadline deadline, BooleanSupplier isAwaited, ChangeTerms terms) {}
+public record JobRequest(Caller caller, Deadline deadline, BooleanSupplier isAwaited, ChangeTerms terms) {
+    public Rights rights() {
+        return terms.author().rights();
+    }
+}

@@ -2,7 +2,10 @@ package io.sluice.job;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.access.ApiKey;
+import io.sluice.access.KeySecret;
+import io.sluice.access.Rights;
 import io.sluice.binary.CorruptDataException;
+import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Stored;
@@ -73,6 +76,10 @@ public final class JobRun {
     /** See {@link JobRecord#unawaited}. */
     public boolean wasUnawaited() {
         return known.value().unawaited();
+    }
+
+    public Rights rightsIn(Catalog catalog) {
+        return known.value().label().rightsIn(catalog);
     }
 
     public JobRecord.Wishes wishes() {
@@ -198,11 +205,16 @@ public final class JobRun {
 
     /** The runner looks, and not whoever revokes, since a job may be stored or resumed just after that. */
     private boolean hasLostItsKey() {
-        ApiKey key = catalogs.current()
-                .extensions()
-                .keyring()
-                .key(known.value().label().caller().user());
-        return key != null && key.cancelsJobs() && !wishes().cancelled();
+        JobRecord.Label label = known.value().label();
+        String id = label.caller().user();
+        if (!KeySecret.isId(id) || wishes().cancelled()) return false;
+        Catalog catalog = catalogs.current();
+        ApiKey key = catalog.extensions().keyring().key(id);
+        if (key != null) return key.cancelsJobs();
+        // A key whose jobs go on stays listed, so one that has made way was revoked. But release 0.6.0 kept none for
+        // its
+        // jobs, and a catalog from before the job may be from before its key.
+        return (!resumed || label.rights() != null) && catalog.jobIds().contains(label.id());
     }
 
     private void cancel() {

@@ -98,7 +98,13 @@ public final class JobService implements AutoCloseable {
             long id = System.currentTimeMillis() * JobRecord.Label.IDS_PER_MILLI
                     + ThreadLocalRandom.current().nextInt(JobRecord.Label.IDS_PER_MILLI);
             if (!runners.claim(id)) continue;
-            var label = new JobRecord.Label(id, action, description, cluster.localNode(), request.caller());
+            var label = new JobRecord.Label(
+                    id,
+                    action,
+                    description,
+                    cluster.localNode(),
+                    request.caller(),
+                    Formats.atLevel(Formats.LINEAGE_LEVEL) ? request.rights() : null);
             var job = new JobRecord(
                     0,
                     label,

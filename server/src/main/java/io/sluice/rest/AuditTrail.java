@@ -2,6 +2,7 @@ package io.sluice.rest;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.access.Refusals;
+import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import io.sluice.rest.guard.AuditEntry;
 import io.sluice.rest.guard.AuditLog;
@@ -14,7 +15,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one exchange, and begins an entry of the audit log once the request turns out to need one. Its steps come one at a time. */
-final class AuditTrail {
+final class AuditTrail implements AuditNotes {
     private final @Nullable AuditLog log;
     private final Router router;
     private final HttpServerRequest http;
@@ -43,9 +44,24 @@ final class AuditTrail {
         if (audited) entry().onBegin(body);
     }
 
-    /** See {@link RestRequest#audit}. */
-    void onDetails(ObjectNode details) {
+    @Override
+    public void onDetails(ObjectNode details) {
         if (log != null) entry().onBegin(details);
+    }
+
+    @Override
+    public void onOutcome(boolean changed) {
+        if (log != null) entry().onOutcome(changed);
+    }
+
+    @Override
+    public void onTry(Catalog before, Catalog after) {
+        if (log != null) entry().onTry(before, after);
+    }
+
+    @Override
+    public void onStored() {
+        if (log != null) entry().onStored();
     }
 
     void onResult(RestResponse response) {

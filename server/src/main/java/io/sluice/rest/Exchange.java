@@ -151,14 +151,7 @@ final class Exchange {
                     http.remoteAddress().host(),
                     Objects.requireNonNullElse(http.getHeader(OPAQUE_ID), ""));
             RestRequest head = new RestRequest(
-                    http.method().name(),
-                    Uris.parameters(http.query()),
-                    NO_BODY,
-                    memory,
-                    user,
-                    arrival,
-                    caller,
-                    audit::onDetails);
+                    http.method().name(), Uris.parameters(http.query()), NO_BODY, memory, user, arrival, caller, audit);
             presentation = Presentation.of(head);
             Router.Found found = checks.route(services.router());
             Route route = found.route();

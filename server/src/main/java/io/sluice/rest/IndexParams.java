@@ -14,18 +14,22 @@ public final class IndexParams {
 
     /** From the {@code index} variable and {@link #NAMES}. */
     public static IndexExpression of(RestRequest request) {
-        return withOptions(IndexExpression.of(request.list("index")), request);
+        return withOptions(
+                IndexExpression.of(request.list("index"), request.user().scope()), request);
     }
 
     /** As {@link #of}, but wildcards match closed indices too unless the request says otherwise. */
     public static IndexExpression openOrClosed(RestRequest request) {
-        return withOptions(IndexExpression.of(request.list("index")).andClosed(), request);
+        return withOptions(
+                IndexExpression.of(request.list("index"), request.user().scope())
+                        .andClosed(),
+                request);
     }
 
     /** From the {@code index} variable alone. A path such as {@code /,} names no index, and must not be taken to mean them all. */
     public static IndexExpression explicit(RestRequest request) {
         if (request.list("index").isEmpty()) throw SluiceException.invalid("index is missing");
-        return IndexExpression.of(request.list("index")).within(request.user().scope());
+        return IndexExpression.of(request.list("index"), request.user().scope());
     }
 
     /** With each option that the request gives in place of the expression's own. */

@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * @param params the path's variables and the query's parameters, decoded
  * @param body decompressed and without a byte order mark; empty if there is none
  * @param memory counts the body, and the body as a tree unless it holds documents. A handler adds whatever else it keeps.
- * @param audit puts a request into the audit log, with some details, although its route is not audited
  */
 public record RestRequest(
         String method,
@@ -34,7 +32,7 @@ public record RestRequest(
         User user,
         Arrival arrival,
         Caller caller,
-        Consumer<ObjectNode> audit) {
+        AuditNotes audit) {
 
     /** One that is made on behalf of a client's. */
     public RestRequest(
@@ -45,7 +43,7 @@ public record RestRequest(
             User user,
             Arrival arrival,
             Caller caller) {
-        this(method, params, body, memory, user, arrival, caller, _ -> {});
+        this(method, params, body, memory, user, arrival, caller, AuditNotes.NONE);
     }
 
     /** One that no client sent. */

@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import io.sluice.access.Scope;
 import io.sluice.memory.MemoryClaim;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -9,5 +10,6 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface Sources {
     /** Completes with the source, or with nothing if the document does not exist. */
-    CompletableFuture<Optional<byte[]>> get(String index, String id, @Nullable String routing, MemoryClaim memory);
+    CompletableFuture<Optional<byte[]>> get(
+            String index, String id, @Nullable String routing, Scope scope, MemoryClaim memory);
 }

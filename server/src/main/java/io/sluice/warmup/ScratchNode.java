@@ -1,6 +1,7 @@
 package io.sluice.warmup;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
@@ -72,7 +73,7 @@ final class ScratchNode implements Closeable {
             parts.push(searches::close);
             IndexResolver resolver = new IndexResolver(catalog);
             DocumentEndpoints documents =
-                    new DocumentEndpoints(writes, resolver, (name, _) -> resolver.forWrite(name), schemas);
+                    new DocumentEndpoints(writes, resolver, (name, _) -> resolver.forWrite(name, Scope.ALL), schemas);
             offer(documents.routes());
             offer(new SearchEndpoints(searches, resolver, documents::source).routes());
         } catch (IOException | RuntimeException e) {

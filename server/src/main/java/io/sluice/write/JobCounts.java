@@ -82,6 +82,21 @@ public record JobCounts(long created, long updated, long deleted, long noops, lo
                 : new JobCounts(created, updated, deleted, noops, conflicts, List.copyOf(failures.subList(0, most)));
     }
 
+    /** For counts that are stored. */
+    public JobCounts withoutValues() {
+        if (failures.isEmpty()) return this;
+        return new JobCounts(
+                created,
+                updated,
+                deleted,
+                noops,
+                conflicts,
+                failures.stream()
+                        .map(failure ->
+                                new Mishap(failure.index(), failure.id(), StoredValues.withheldFrom(failure.cause())))
+                        .toList());
+    }
+
     public long written() {
         return created + updated + deleted;
     }

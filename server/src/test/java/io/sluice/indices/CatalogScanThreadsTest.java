@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.management.ThreadMXBean;
+import io.sluice.access.Scope;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.http.Vertxes;
 import io.sluice.json.Json;
@@ -33,7 +34,7 @@ final class CatalogScanThreadsTest {
     @ValueSource(ints = {10_000, 40_000})
     void theCallersThreadDoesNotGoOverTheAliases(int aliases) {
         IndexResolver resolver = among(aliases);
-        IndexExpression all = IndexExpression.of(List.of("as*"));
+        IndexExpression all = IndexExpression.of(List.of("as*"), Scope.ALL);
         assertThat(resolver.resolve(all).join()).hasSize(1);
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
@@ -50,7 +51,7 @@ final class CatalogScanThreadsTest {
     void norDoesTheThreadThatHasReadTheCatalogAgain() throws InterruptedException {
         FakeCatalog catalog = catalogOf(40_000);
         catalog.readable = new CompletableFuture<>();
-        var found = new IndexResolver(catalog).resolve(IndexExpression.of(List.of("as*", "late")));
+        var found = new IndexResolver(catalog).resolve(IndexExpression.of(List.of("as*", "late"), Scope.ALL));
         while (catalog.readable.getNumberOfDependents() == 0) Thread.sleep(10);
         var _ = catalog.update(old -> old.with(
                 new IndexMetadata("late", "u3", 0, 1, 0, 1000, Json.object(), Json.object(), 1, Json.object())));
@@ -66,8 +67,10 @@ final class CatalogScanThreadsTest {
 
     @Test
     void aPlainNameOrASmallCatalogNeedsNoOtherThread() {
-        assertThat(among(10_000).resolve(IndexExpression.of(List.of("as1")))).isCompleted();
-        assertThat(among(100).resolve(IndexExpression.of(List.of("as*")))).isCompleted();
+        assertThat(among(10_000).resolve(IndexExpression.of(List.of("as1"), Scope.ALL)))
+                .isCompleted();
+        assertThat(among(100).resolve(IndexExpression.of(List.of("as*"), Scope.ALL)))
+                .isCompleted();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static io.sluice.compare.Dice.json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
@@ -35,7 +36,7 @@ class IndexExpressionTest {
             items-*,-shop-b* | items-2[]
             """)
     void anExcludedAliasLeavesTheOtherWaysToItsIndices(String expression, String expected) {
-        assertThat(IndexExpression.of(List.of(expression.split(",", -1))).targets(CATALOG).stream()
+        assertThat(IndexExpression.of(List.of(expression.split(",", -1)), Scope.ALL).targets(CATALOG).stream()
                         .map(target -> target.index().name() + target.searchRouting(List.of()))
                         .collect(Collectors.joining(" ")))
                 .isEqualTo(expected);
@@ -51,7 +52,8 @@ class IndexExpressionTest {
             """)
     void aWildcardFindsARebuildsDocumentsOnce(String expression, String expected) {
         Catalog rebuilding = CATALOG.with(Rebuild.begun(7, "items-1", "items-2", "{}"));
-        assertThat(IndexExpression.of(List.of(expression.split(",", -1))).searchedTargets(rebuilding))
+        assertThat(IndexExpression.of(List.of(expression.split(",", -1)), Scope.ALL)
+                        .searchedTargets(rebuilding))
                 .extracting(target -> target.index().name())
                 .containsExactly(expected.split(" ", -1));
     }
@@ -60,23 +62,25 @@ class IndexExpressionTest {
     void aWildcardDoesNotReadTheTargetInPlaceOfAClosedSource() {
         Catalog rebuilding = CATALOG.with(Rebuild.begun(7, "items-1", "items-2", "{}"))
                 .with(CATALOG.byUuid("items-1").withClosed(true));
-        assertThat(IndexExpression.of(List.of("items-*")).searchedTargets(rebuilding))
+        assertThat(IndexExpression.of(List.of("items-*"), Scope.ALL).searchedTargets(rebuilding))
                 .isEmpty();
     }
 
     @Test
     void overlappingPatternsReachAnIndexOnceByEachAlias() {
-        assertThat(IndexExpression.of(Collections.nCopies(1_000, "shop-*")).targets(CATALOG))
+        assertThat(IndexExpression.of(Collections.nCopies(1_000, "shop-*"), Scope.ALL)
+                        .targets(CATALOG))
                 .extracting(target -> target.aliases().size())
                 .containsExactly(2, 1);
-        assertThatThrownBy(() -> IndexExpression.of(Collections.nCopies(1_001, "*")))
+        assertThatThrownBy(() -> IndexExpression.of(Collections.nCopies(1_001, "*"), Scope.ALL))
                 .hasMessageContaining("at most 1000 wildcards");
     }
 
     @Test
     void dateMathIsRefusedAndNotTakenForAMissingIndex() {
         for (String name : List.of("<items-{now/d}>", "<items-{now/d}*>"))
-            assertThatThrownBy(() -> IndexExpression.lenient(List.of(name)).targets(CATALOG))
+            assertThatThrownBy(() ->
+                            IndexExpression.lenient(List.of(name), Scope.ALL).targets(CATALOG))
                     .hasMessageContaining("date math");
     }
 }

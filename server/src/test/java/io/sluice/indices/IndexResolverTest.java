@@ -2,6 +2,7 @@ package io.sluice.indices;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.access.Scope;
 import io.sluice.error.SluiceException;
 import io.sluice.failure.Errors;
 import io.sluice.search.LaggingCatalog;
@@ -17,9 +18,9 @@ class IndexResolverTest {
 
     private List<CompletableFuture<?>> lookUps(String index) {
         return List.of(
-                resolver.single(index),
-                resolver.forWrite(index),
-                resolver.lookUp(known -> IndexResolver.forWrite(known, index)));
+                resolver.single(index, Scope.ALL),
+                resolver.forWrite(index, Scope.ALL),
+                resolver.lookUp(known -> IndexResolver.forWrite(known, index, Scope.ALL)));
     }
 
     private static void assertRefused(CompletableFuture<?> lookUp) {
@@ -42,7 +43,8 @@ class IndexResolverTest {
     @Test
     void theMissingNamesOfOneRequestShareARead() {
         IndexResolver names = resolver.forOneRequest();
-        for (int i = 0; i < 100; i++) assertThat(names.single("missing" + i)).isCompletedExceptionally();
+        for (int i = 0; i < 100; i++)
+            assertThat(names.single("missing" + i, Scope.ALL)).isCompletedExceptionally();
         assertThat(catalog.refreshes).hasValue(1);
     }
 

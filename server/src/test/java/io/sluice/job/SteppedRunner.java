@@ -1,6 +1,7 @@
 package io.sluice.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.access.Scope;
 import io.sluice.binary.Decoder;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
@@ -65,7 +66,7 @@ final class SteppedRunner implements AutoCloseable {
         MemoryBudget memory = new MemoryBudget(256 << 20);
         router = new WriteRouter(catalog, shop.view, stepped(Transport.class, shop), Scheduler.system(), memory);
         IndexResolver resolver = new IndexResolver(catalog);
-        IndexCreator creator = (name, _) -> resolver.forWrite(name);
+        IndexCreator creator = (name, _) -> resolver.forWrite(name, Scope.ALL);
         routes = new ByQueryEndpoints(new JobMeans(router, resolver, creator, _ -> creator, shop.schemas, memory), jobs)
                 .routes();
     }

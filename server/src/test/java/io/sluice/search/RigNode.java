@@ -79,7 +79,7 @@ final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseabl
                         service,
                         new IndexResolver(catalog),
                         // The rig has no primaries, so a terms lookup is never answered.
-                        (_, _, _, _) -> new CompletableFuture<>())
+                        (_, _, _, _, _) -> new CompletableFuture<>())
                 .routes();
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.indices.health;
 
+import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
@@ -48,7 +49,7 @@ public final class HealthWatch {
     /** The same for one index, which may be gone. The nodes say nothing of their other shards, which may be thousands. */
     public CompletableFuture<ClusterHealth> awaitIndex(
             String name, Predicate<ClusterHealth> goodEnough, Duration timeout) {
-        IndexExpression named = IndexExpression.lenient(List.of(name));
+        IndexExpression named = IndexExpression.lenient(List.of(name), Scope.ALL);
         Supplier<CompletableFuture<ClusterHealth>> look = () -> {
             IndexMetadata index = catalogs.current().indices().get(name);
             return now(named, index == null ? List.of() : List.of(index.uuid()));

@@ -58,7 +58,7 @@ public record AliasChanges(List<Action> actions, boolean ofNewIndex) {
         return new AliasChanges(
                 aliases.propertyStream()
                         .<Action>map(alias -> new Add(
-                                IndexExpression.of(List.of(index)),
+                                IndexExpression.of(List.of(index), Scope.ALL),
                                 List.of(alias.getKey()),
                                 onlyOptions(alias.getValue())))
                         .toList(),
@@ -78,7 +78,7 @@ public record AliasChanges(List<Action> actions, boolean ofNewIndex) {
 
     public static AliasChanges forRestored(IndexMetadata index) {
         return new AliasChanges(List.of(new Keep(
-                IndexExpression.of(List.of(index.name())),
+                IndexExpression.of(List.of(index.name()), Scope.ALL),
                 index.aliases().propertyStream().map(Map.Entry::getKey).toList())));
     }
 
@@ -107,7 +107,8 @@ public record AliasChanges(List<Action> actions, boolean ofNewIndex) {
     }
 
     private static IndexExpression indices(ObjectNode action) {
-        return IndexExpression.strict(names(action, "index", "indices")).andClosed();
+        return IndexExpression.strict(names(action, "index", "indices"), Scope.ALL)
+                .andClosed();
     }
 
     private static List<String> names(ObjectNode action, String one, String many) {

@@ -1,6 +1,7 @@
 package io.sluice.indices.metadata;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.Scope;
 import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.ChangeTerms;
@@ -165,7 +166,7 @@ public final class IndexLifecycle implements IndexCreator {
         return creation.handle((_, refusal) -> refusal)
                 .thenCompose(refusal ->
                         // Another node may have won the race with an index or an alias, and either will do.
-                        resolver.forWrite(name)
+                        resolver.forWrite(name, Scope.ALL)
                                 .exceptionallyCompose(again -> CompletableFuture.failedFuture(
                                         refusal != null
                                                 ? refusal

@@ -1,6 +1,7 @@
 package io.sluice.job.branch;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
@@ -69,10 +70,9 @@ public record BranchJob(
         return source;
     }
 
-    /** Throws what creating the index now would. */
-    void check(BranchOrder order, IndexMetadata source, Catalog catalog) {
-        var _ = lifecycle.add(
-                catalog, order.shape(source.copy(order.target(), Uuids.next(RANDOM), 0)), order.aliases());
+    /** Throws what creating the index now would, or gives the catalog that would have it. */
+    Catalog check(BranchOrder order, IndexMetadata source, Catalog catalog) {
+        return lifecycle.add(catalog, order.shape(source.copy(order.target(), Uuids.next(RANDOM), 0)), order.aliases());
     }
 
     static ObjectNode status(String phase, long done, long total) {
@@ -196,7 +196,8 @@ public record BranchJob(
         CompletableFuture<Boolean> acknowledged = editor.store(
                         new Narrowing(UnaryOperator.identity(), _ -> rivals), CatalogEditor.DEFAULT_TIMEOUT)
                 .thenCompose(stored -> editor.acknowledgment(stored, CatalogEditor.DEFAULT_TIMEOUT));
-        IndexExpression own = IndexExpression.lenient(List.of(target.name())).andClosed();
+        IndexExpression own =
+                IndexExpression.lenient(List.of(target.name()), Scope.ALL).andClosed();
         while (!run.wishes().cancelled()) {
             run.requireLease();
             ClusterHealth now = Failures.await(health.await(own, ClusterHealth::isLoaded, LOOK));

@@ -1,6 +1,7 @@
 package io.sluice.job.branch;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
@@ -10,6 +11,7 @@ import io.sluice.history.WriteSeries;
 import io.sluice.indices.IndexResolver;
 import io.sluice.indices.health.HealthWatch;
 import io.sluice.indices.metadata.CatalogEditor;
+import io.sluice.indices.metadata.Effects;
 import io.sluice.indices.metadata.HintMistakes;
 import io.sluice.indices.metadata.IndexLifecycle;
 import io.sluice.indices.metadata.Narrowing;
@@ -78,8 +80,8 @@ public final class BranchJobs {
     }
 
     /** The one index that the name stands for, or a 4xx if a copy of it would not be whole. */
-    public static IndexMetadata source(String name, Catalog catalog) {
-        return BranchJob.requireWhole(IndexResolver.single(catalog, name).index(), catalog);
+    public static IndexMetadata source(String name, Catalog catalog, Scope scope) {
+        return BranchJob.requireWhole(IndexResolver.single(catalog, name, scope).index(), catalog);
     }
 
     public static IndexMetadata requireHistory(IndexMetadata index) {
@@ -131,7 +133,8 @@ public final class BranchJobs {
 
     private Plan plan(Submission submission, @Nullable Long instantMillis) {
         Catalog catalog = Failures.await(resolver.latest());
-        IndexMetadata source = source(submission.source(), catalog);
+        IndexMetadata source = source(
+                submission.source(), catalog, submission.request().rights().indices());
         if (instantMillis != null) requireHistory(source);
         HintMistakes.refuseIn(submission.body());
         return new Plan(
@@ -147,7 +150,11 @@ public final class BranchJobs {
     }
 
     private void check(Plan plan, JobRequest request) {
-        editor.checkAhead(request.terms(), plan.catalog(), latest -> kind.check(plan.order(), plan.source(), latest));
+        editor.checkAhead(
+                request.terms(),
+                plan.catalog(),
+                latest -> Effects.requireAllowed(
+                        request.rights(), latest, kind.check(plan.order(), plan.source(), latest)));
     }
 
     private Running rewind(Plan plan, long instantMillis, JobRequest request) {

@@ -1,5 +1,6 @@
 package io.sluice.job.byquery;
 
+import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
@@ -63,10 +64,11 @@ final class Copying implements MatchAction {
     }
 
     /** Throws if the index exists, and cannot take the copies. */
-    static void requireFit(String name, Catalog catalog, List<MatchSource> sources) {
+    static void requireFit(String name, Catalog catalog, List<MatchSource> sources, Scope writable) {
         if (!exists(name, catalog)) return;
-        IndexMetadata index =
-                IndexResolver.forWrite(catalog, name).requireWritableIn(catalog).index();
+        IndexMetadata index = IndexResolver.forWrite(catalog, name, writable)
+                .requireWritableIn(catalog)
+                .index();
         if (sources.stream().anyMatch(source -> source.shard().indexUuid().equals(index.uuid())))
             throw SluiceException.invalid("reindex cannot write into an index its reading from [" + index.name() + "]");
     }
@@ -254,11 +256,13 @@ final class Copying implements MatchAction {
     /** An index is created by its first copy, and not again if it is deleted. */
     private IndexTarget destination(String name) {
         copy.requireAllowed(name, means.resolver().cached());
-        requireFit(name, means.resolver().cached(), sources);
+        Scope writable = Scope.orAll(copy.writable());
+        requireFit(name, means.resolver().cached(), sources, writable);
         boolean isNew = !progress.destinations.uuids.containsKey(name)
                 && !exists(name, means.resolver().cached());
         IndexTarget target = Failures.await(
-                isNew ? means.creator().createForWrite(name) : means.resolver().forWrite(name));
+                isNew ? means.creator().createForWrite(name) : means.resolver().forWrite(name, writable));
+        writable.requireBehind(name, target.index().name());
         progress.createdAnIndex |= isNew;
         String uuid = target.index().uuid();
         if (!progress.destinations.uuids.computeIfAbsent(name, _ -> uuid).equals(uuid))

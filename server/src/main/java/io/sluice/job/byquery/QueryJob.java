@@ -431,6 +431,9 @@ final class QueryJob {
     }
 
     private JobRecord.Progress snapshot(long pausedUntilMillis) {
+        progress.unwritten = progress.unwritten.withoutValues();
+        // A primary of release 0.6.0 leaves them in.
+        progress.shards.replaceAll((_, counts) -> counts.withoutValues());
         return new JobRecord.Progress(
                 progress.encode(),
                 new JobAnswers(order, progress, run.wishes().rate()).status(),

@@ -1,6 +1,7 @@
 package io.sluice.job.byquery;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.Scope;
 import io.sluice.binary.Decoder;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.Rebuild;
@@ -188,7 +189,11 @@ public final class QueryJobs {
                             target.requireWritableIn(catalog).index(), order, catalog);
             } else {
                 targets.forEach(target -> Rebuild.requireFilled(target.index(), catalog));
-                Copying.requireFit(order.copy().index(), catalog, sources);
+                Copying.requireFit(
+                        order.copy().index(),
+                        catalog,
+                        sources,
+                        Scope.orAll(order.copy().writable()));
             }
             memory.add(InPlace.bytesOfViews(order, sources, means.resolver().cached()));
             BooleanSupplier whole = () -> sources.stream().allMatch(source -> means.indexOf(source.shard()) != null);

@@ -1,5 +1,6 @@
 package io.sluice.job.deletion;
 
+import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
@@ -21,7 +22,7 @@ public record SwitchedSources(JobService jobs) {
     private static final long PATIENCE_MILLIS = 20_000;
     private static final long POLL_MILLIS = 250;
 
-    public CompletableFuture<Boolean> awaitUnneeded(List<String> names, Catalog catalog) {
+    public CompletableFuture<Boolean> awaitUnneeded(List<String> names, Catalog catalog, Scope scope) {
         Set<String> sources = catalog.indices().values().stream()
                 .filter(index ->
                         index.definition().damage() == null && !index.aliases().isEmpty())
@@ -29,7 +30,7 @@ public record SwitchedSources(JobService jobs) {
                 .filter(uuid -> catalog.byUuid(uuid) != null)
                 .collect(Collectors.toSet());
         if (sources.isEmpty()) return CompletableFuture.completedFuture(true);
-        List<IndexMetadata> doomed = IndexExpression.lenient(names).concreteIndices(catalog).stream()
+        List<IndexMetadata> doomed = IndexExpression.lenient(names, scope).concreteIndices(catalog).stream()
                 .filter(index -> sources.contains(index.uuid()))
                 .toList();
         Moment began = Moment.now(Clock.SYSTEM);

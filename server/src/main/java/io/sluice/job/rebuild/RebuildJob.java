@@ -1,6 +1,7 @@
 package io.sluice.job.rebuild;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
@@ -9,6 +10,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.failure.Errors;
 import io.sluice.indices.IndexExpression;
 import io.sluice.indices.health.HealthWatch;
+import io.sluice.indices.metadata.Effects;
 import io.sluice.indices.metadata.IndexLifecycle;
 import io.sluice.job.JobRun;
 import io.sluice.job.Overtaking;
@@ -146,7 +148,8 @@ final class RebuildJob {
             edit(catalog -> withTargetNoted(catalog, run.id(), order.kind()));
         if (disksChecked == null || disksChecked.ageMillis() > DISK_CHECK_MILLIS) {
             disks = DiskGuard.of(
-                    Failures.await(health.now(IndexExpression.lenient(List.of(order.source(), order.target())))),
+                    Failures.await(
+                            health.now(IndexExpression.lenient(List.of(order.source(), order.target()), Scope.ALL))),
                     order.source());
             disksChecked = Moment.now(Clock.SYSTEM);
         }
@@ -199,7 +202,11 @@ final class RebuildJob {
         var change = new Switch(
                 means,
                 run.id(),
-                (catalog, now) -> RebuildOrder.finish(catalog, requireRoomForSnapshots(catalog, now), false),
+                (catalog, now) -> {
+                    Catalog next = RebuildOrder.finish(catalog, requireRoomForSnapshots(catalog, now), false);
+                    Effects.requireAllowed(run.rightsIn(catalog), catalog, next);
+                    return next;
+                },
                 false,
                 hold.maxWait());
         if (change.attempt().result() != Switch.Result.TOO_SLOW) return;

@@ -2,6 +2,7 @@ package io.sluice.job.rebuild;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.ChangeAuthor;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.error.Failures;
@@ -12,6 +13,7 @@ import io.sluice.id.Uuids;
 import io.sluice.indices.IndexResolver;
 import io.sluice.indices.health.HealthWatch;
 import io.sluice.indices.metadata.CatalogEditor;
+import io.sluice.indices.metadata.Effects;
 import io.sluice.indices.metadata.HintMistakes;
 import io.sluice.indices.metadata.IndexLifecycle;
 import io.sluice.job.JobRecord;
@@ -27,6 +29,7 @@ import io.sluice.snapshot.Branches;
 import io.sluice.write.message.FeedState;
 import io.sluice.write.rebuild.Feeds;
 import io.sluice.write.rebuild.Switch;
+import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -102,7 +105,9 @@ public final class RebuildJobs {
     public JobRecord.Label start(Submission asked, Duration timeout, JobRequest request) {
         RebuildOrder.Kind kind = asked.kind();
         Catalog catalog = Failures.await(resolver.latest());
-        IndexMetadata source = Failures.await(resolver.single(asked.source())).index();
+        IndexMetadata source = Failures.await(
+                        resolver.single(asked.source(), request.rights().indices()))
+                .index();
         var order =
                 new RebuildOrder(kind, source.name(), source.uuid(), asked.target(), Uuids.next(random), asked.body());
         Optional<JobRecord.Label> repeated = repeatedBy(order, catalog);
@@ -111,7 +116,9 @@ public final class RebuildJobs {
         // A mistake leaves no task behind.
         HintMistakes.refuseIn(order.body());
         editor.checkAhead(request.terms(), catalog, latest -> {
-            IndexMetadata target = order.begin(latest, 0, lifecycle).byUuid(order.targetUuid());
+            Catalog begun = order.begin(latest, 0, lifecycle);
+            Effects.requireAllowed(request.rights(), latest, begun);
+            IndexMetadata target = begun.byUuid(order.targetUuid());
             var _ = IndexLifecycle.neededCopies(asked.activeCopies(), Objects.requireNonNull(target));
         });
         Overtaking overtaking = Overtaking.ofJob(catalog, 1, request.isAwaited());
@@ -160,8 +167,7 @@ public final class RebuildJobs {
                     .flatMap(_ -> jobs.find(rebuild.job()))
                     .map(JobRecord::label);
         } catch (CancellationException _) {
-            throw new SluiceException(
-                    503, "blob_store_exception", "the blob store did not answer in time, and nothing was done");
+            throw storeIsSilent();
         }
     }
 
@@ -221,9 +227,13 @@ public final class RebuildJobs {
             Duration maxWait,
             Duration timeout,
             Deadline deadline,
+            ChangeAuthor author,
             BooleanSupplier awaited) {
         Catalog catalog = Failures.await(resolver.latest());
-        String sourceUuid = Failures.await(resolver.single(source)).index().uuid();
+        String sourceUuid = Failures.await(
+                        resolver.single(source, author.rights().indices()))
+                .index()
+                .uuid();
         IndexMetadata into = catalog.indices().get(target);
         if (into == null) throw SluiceException.indexNotFound(target);
         long job = catalog.rebuilds().stream()
@@ -232,20 +242,45 @@ public final class RebuildJobs {
                 .findFirst()
                 .orElseThrow(() -> SwitchRequest.notUnderWay(target))
                 .job();
+
+        JobRecord.Label task = labelOf(job, target);
         var change = new Switch(
                 means,
                 job,
                 (latest, rebuildIndices) -> {
                     deadline.requireTimeLeft();
-                    return RebuildOrder.finish(
+                    // Whoever switches, the aliases of the body are the wish of whoever began the rebuild, perhaps days
+                    // ago.
+                    Json.parse(rebuildIndices.rebuild().aliases().getBytes(StandardCharsets.UTF_8))
+                            .forEachEntry((alias, _) -> IndexResolver.requireWithin(
+                                    latest, alias, task.rightsIn(latest).aliases()));
+                    Catalog next = RebuildOrder.finish(
                             latest, RebuildJob.requireRoomForSnapshots(latest, rebuildIndices), true);
+                    author.review(latest, next);
+                    return next;
                 },
                 acceptsLoss,
                 maxWait);
         List<FeedState.Refusal> leftOut =
                 new SwitchRequest(change, health, target).carryOut(timeout, () -> !deadline.hasPassed());
+        author.onStored();
         boolean acknowledged = Failures.await(editor.acknowledgment(timeout)) && awaitHistory(target, timeout);
         var _ = awaitEnding(job, END_PATIENCE, awaited);
         return new Switched(acknowledged, leftOut);
+    }
+
+    private JobRecord.Label labelOf(long job, String target) {
+        try {
+            return jobs.find(job)
+                    .orElseThrow(() -> SwitchRequest.notUnderWay(target))
+                    .label();
+        } catch (CancellationException _) {
+            throw storeIsSilent();
+        }
+    }
+
+    private static SluiceException storeIsSilent() {
+        return new SluiceException(
+                503, "blob_store_exception", "the blob store did not answer in time, and nothing was done");
     }
 }

@@ -59,7 +59,12 @@ public record RebuildOrder(
         return kind.label() + " from [" + source + "] to [" + target + "]";
     }
 
-    /** The name of an index has no space. */
+    /** The name of an index has no space, but may have brackets. */
+    public static String sourceIn(String description) {
+        int start = description.indexOf(" [") + 2;
+        return description.substring(start, description.indexOf("] ", start));
+    }
+
     public static String targetIn(String description) {
         return description.substring(description.lastIndexOf(" [") + 2, description.length() - 1);
     }

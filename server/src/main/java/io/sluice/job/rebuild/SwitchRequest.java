@@ -1,5 +1,7 @@
 package io.sluice.job.rebuild;
 
+import io.sluice.access.Refusals;
+import io.sluice.access.Scope;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexExpression;
@@ -77,7 +79,9 @@ record SwitchRequest(Switch change, HealthWatch health, String target) {
         try {
             return change.attempt();
         } catch (SluiceException e) {
-            throw mayPass(e) ? e : notSwitched("it cannot take over from its source: " + e.reason());
+            throw mayPass(e) || e.type().equals(Refusals.TYPE)
+                    ? e
+                    : notSwitched("it cannot take over from its source: " + e.reason());
         }
     }
 
@@ -87,7 +91,7 @@ record SwitchRequest(Switch change, HealthWatch health, String target) {
 
     /** Searches are about to move to its replicas. */
     private boolean isServed() {
-        return Failures.await(health.now(IndexExpression.lenient(List.of(target))))
+        return Failures.await(health.now(IndexExpression.lenient(List.of(target), Scope.ALL)))
                         .count(WantedCopy.State.INITIALIZING)
                 == 0;
     }

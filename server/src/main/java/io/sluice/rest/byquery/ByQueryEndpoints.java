@@ -1,6 +1,7 @@
 package io.sluice.rest.byquery;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.IndexPrivilege;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.ChangeTerms;
 import io.sluice.error.Failures;
@@ -13,6 +14,7 @@ import io.sluice.job.byquery.QueryJobs;
 import io.sluice.job.byquery.QueryOrder;
 import io.sluice.job.byquery.QueryOrder.Verb;
 import io.sluice.json.Json;
+import io.sluice.rest.RequestAuthor;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
@@ -87,7 +89,10 @@ public final class ByQueryEndpoints {
                 request.caller(),
                 request.arrival().deadline(),
                 () -> true,
-                ChangeTerms.asked(request.arrival().deadline()));
+                ChangeTerms.asked(request.arrival().deadline())
+                        // A reindex's scope is for its source, and all that it creates is its destination.
+                        .by(RequestAuthor.within(
+                                request, request.user().grants().scope(IndexPrivilege.WRITE))));
         var submission = new QueryJobs.Submission(order, rate, client, atArrival, age, request.memory());
         return waits
                 ? toClient(verb, jobs.runToEnd(submission, hold))

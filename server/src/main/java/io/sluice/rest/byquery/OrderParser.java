@@ -121,7 +121,7 @@ final class OrderParser {
             throw SluiceException.invalid("use _all if you really want to copy from all existing indexes");
         SourceFilter filter = fields == null ? SourceFilter.ALL : SourceFilter.fromJson(fields);
         if (!filter.enabled()) throw SluiceException.invalid("_source:false is not supported in this context");
-        IndexExpression from = IndexExpression.of(indices).within(request.user().scope());
+        IndexExpression from = IndexExpression.of(indices, request.user().scope());
         requireHiddenFieldsSeen(from);
         QueryOrder.Copy copy = copy(dest, filter);
         QueryOrder order = order(Verb.REINDEX, body, from, query, batch, copy);

@@ -1,5 +1,6 @@
 package io.sluice.rest.document;
 
+import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import io.sluice.failure.Errors;
@@ -67,13 +68,14 @@ final class Dispatcher {
         Queue<FirstWrites> firsts = new ConcurrentLinkedQueue<>();
         Map<String, CompletableFuture<IndexTarget>> targets = new HashMap<>();
         IndexResolver names = resolver.forOneRequest();
-        byIndex.forEach((name, own) -> targets.put(name, names.forWrite(name).exceptionallyComposeAsync(failure -> {
-            if (!DeletedIndexRetry.lostAnIndex(failure)) return CompletableFuture.failedFuture(failure);
-            hold.requireTimeLeft();
-            FirstWrites first = new FirstWrites(name, own);
-            firsts.add(first);
-            return first.create(creator, resolver.cached(), hold.deadline(), memory);
-        })));
+        byIndex.forEach((name, own) ->
+                targets.put(name, names.forWrite(name, own.getFirst().scope).exceptionallyComposeAsync(failure -> {
+                    if (!DeletedIndexRetry.lostAnIndex(failure)) return CompletableFuture.failedFuture(failure);
+                    hold.requireTimeLeft();
+                    FirstWrites first = new FirstWrites(name, own);
+                    firsts.add(first);
+                    return first.create(creator, resolver.cached(), hold.deadline(), memory);
+                })));
         Function<List<Item>, CompletableFuture<WriteRouter.Results>> sender = items -> {
             beforeSending.run();
             return router.execute(items, refresh, hold, memory);
@@ -135,8 +137,9 @@ final class Dispatcher {
                             write.unresolve();
                             CompletableFuture<IndexTarget> target = targets.computeIfAbsent(
                                     write.index,
-                                    name -> latest.thenApply(catalog -> IndexResolver.forWrite(catalog, name)
-                                            .requireWritable()));
+                                    name -> latest.thenApply(
+                                            catalog -> IndexResolver.forWrite(catalog, name, write.scope)
+                                                    .requireWritable()));
                             if (!target.isCompletedExceptionally()) {
                                 shares.check(write, target.join().index());
                                 order.check(write, target.join().index().name());
@@ -178,7 +181,13 @@ final class Dispatcher {
         if (refreshFirst) read = after(router::refreshShardsOf, read);
         else if (presented != null && !gets.getFirst().isRealtime())
             read = after(items -> router.awaitVisible(items, presented), read);
-        return get(gets, resolver.forOneRequest()::single, read, MAX_REDIRECTS);
+        IndexResolver names = resolver.forOneRequest();
+        return get(gets, name -> names.single(name, scopeOf(gets)), read, MAX_REDIRECTS);
+    }
+
+    /** The gets of one request have the same. */
+    private static Scope scopeOf(List<GetRequest> gets) {
+        return gets.getFirst().scope;
     }
 
     /** A get whose index is deleted under it looks its name up again, since an alias may lead to another by now. */
@@ -198,7 +207,11 @@ final class Dispatcher {
                     if (redirects == 0) return giveUp(lost, token);
                     lost.forEach(GetRequest::unresolve);
                     IndexResolver names = resolver.forOneRequest();
-                    return get(lost, name -> names.latest().thenCompose(_ -> names.single(name)), sender, redirects - 1)
+                    return get(
+                                    lost,
+                                    name -> names.latest().thenCompose(_ -> names.single(name, scopeOf(lost))),
+                                    sender,
+                                    redirects - 1)
                             .thenApply(token::merge);
                 });
     }

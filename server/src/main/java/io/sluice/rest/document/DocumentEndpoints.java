@@ -1,5 +1,6 @@
 package io.sluice.rest.document;
 
+import io.sluice.access.Scope;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexCreator;
 import io.sluice.indices.IndexResolver;
@@ -34,9 +35,10 @@ public final class DocumentEndpoints {
 
     /** See {@link io.sluice.rest.Sources}. */
     public CompletableFuture<Optional<byte[]>> source(
-            String index, String id, @Nullable String routing, MemoryClaim memory) {
+            String index, String id, @Nullable String routing, Scope scope, MemoryClaim memory) {
         GetRequest get = new GetRequest(new RestRequest("GET", Map.of("index", index, "id", id), new byte[0]));
         get.routing = routing;
+        get.confineTo(scope, resolver.cached());
         return dispatcher.get(List.of(get), false, memory).thenApply(_ -> {
             SluiceException error = get.error();
             if (error != null) throw error;

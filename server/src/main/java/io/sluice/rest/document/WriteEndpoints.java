@@ -1,7 +1,6 @@
 package io.sluice.rest.document;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.access.IndexPrivilege;
 import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
@@ -9,7 +8,6 @@ import io.sluice.error.SluiceException;
 import io.sluice.failure.Errors;
 import io.sluice.id.Token;
 import io.sluice.indices.IndexResolver;
-import io.sluice.json.Json;
 import io.sluice.json.RawJson;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.RestRequest;
@@ -36,11 +34,6 @@ final class WriteEndpoints {
             List.of("routing", "refresh", "timeout", "wait_for_active_shards", "token");
     private static final List<String> CONDITIONS = List.of("version", "version_type", "if_seq_no", "if_primary_term");
     private static final List<String> SOURCE = List.of("_source", "_source_includes", "_source_excludes");
-
-    /** A bulk with so many deletions goes into the audit log. */
-    private static final int MANY_DELETIONS = 1_000;
-
-    private static final int MAX_AUDITED_NAMES = 100;
 
     private final Dispatcher dispatcher;
     private final IndexResolver resolver;
@@ -95,7 +88,9 @@ final class WriteEndpoints {
         write.detectNoop = request.flag("detect_noop", true);
         write.finish(RawJson.of(verb == Verb.INDEX || verb == Verb.CREATE ? request.requiredBody() : request.body()));
         boolean forced = refresh(request) == Refresh.NOW;
-        return send(List.of(write), request, token -> {
+        List<WriteRequest> writes = List.of(write);
+        confine(writes, request.user());
+        return send(writes, request, token -> {
             Repeats.guardAlone(write);
             return DocumentAnswers.single(request.memory(), write, token, out -> write.writeFields(out, forced));
         });
@@ -109,32 +104,24 @@ final class WriteEndpoints {
             claim.addItem();
             return fromUrl(verb, request, filter);
         });
-        noteManyDeletions(writes, request);
+        confine(writes, request.user());
+        MassDeletion deletion = MassDeletion.among(writes, request.audit());
         boolean forced = refresh(request) == Refresh.NOW;
         return send(writes, request, token -> {
             BulkOrder.guardOvertaken(writes);
+            if (deletion != null) deletion.onOutcomes();
             return bulkAnswer(writes, forced, startNanos, token, request.memory());
         });
-    }
-
-    private static void noteManyDeletions(List<WriteRequest> writes, RestRequest request) {
-        if (writes.size() < MANY_DELETIONS) return;
-        List<String> indices = writes.stream()
-                .filter(write -> write.verb() == Verb.DELETE && write.outcome == null)
-                .map(write -> Objects.requireNonNull(write.index))
-                .toList();
-        if (indices.size() < MANY_DELETIONS) return;
-        ObjectNode details = Json.object().put("deletions", indices.size());
-        indices.stream().distinct().limit(MAX_AUDITED_NAMES).forEach(details.putArray("indices")::add);
-        request.audit().accept(details);
     }
 
     /** Fails each write that its sender may not make. */
     private void confine(List<WriteRequest> writes, User user) {
         if (user.role() != null) return;
-        Scope reading = user.scope().and(user.grants().scope(IndexPrivilege.READ));
+        Scope readable = user.grants().scope(IndexPrivilege.READ);
+        Scope reading = user.scope().and(readable);
         Catalog catalog = resolver.cached();
         for (WriteRequest write : writes) {
+            write.readable = readable;
             try {
                 if (write.outcome == null) write.confineTo(write.reads() ? reading : user.scope(), catalog);
             } catch (SluiceException refusal) {
@@ -192,7 +179,6 @@ final class WriteEndpoints {
             List<WriteRequest> writes, RestRequest request, Function<@Nullable Token, RestResponse> answer) {
         // A write is in the remote log before it is acknowledged, however many copies are active.
         if (!request.param("wait_for_active_shards", "all").equals("all")) request.integer("wait_for_active_shards", 1);
-        confine(writes, request.user());
         Token presented = request.token();
         HoldLimit hold = new HoldLimit(
                 request.duration("timeout", WriteRouter.MAX_WAIT),

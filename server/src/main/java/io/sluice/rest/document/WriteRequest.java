@@ -2,6 +2,7 @@ package io.sluice.rest.document;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.access.Scope;
 import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.StoredScripts;
@@ -17,6 +18,7 @@ import io.sluice.write.Checks;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
+import io.sluice.write.StoredValues;
 import io.sluice.write.WriteCondition;
 import io.sluice.write.route.WriteRouter;
 import java.io.IOException;
@@ -59,6 +61,9 @@ final class WriteRequest extends DocumentRequest {
     /** The id of the script that an update runs, if that is a stored one. */
     @Nullable
     String storedScript;
+
+    /** The indices whose documents its sender may read. */
+    Scope readable = Scope.ALL;
 
     private final MemoryClaim memory;
     private Verb verb;
@@ -290,7 +295,17 @@ final class WriteRequest extends DocumentRequest {
                 checkedId,
                 checkedRouting,
                 condition,
-                action instanceof Operation.Scripted given ? completed(given, catalog) : action);
+                action instanceof Operation.Scripted given
+                        ? completed(given, catalog)
+                        // A [noop] would confirm a guess.
+                        : action instanceof Operation.Update update && isBlind()
+                                ? new Operation.Update(update.changes(), update.upsert(), false, false)
+                                : action);
+    }
+
+    /** Whether it is merged with a document that its sender may not read. */
+    private boolean isBlind() {
+        return verb == Verb.UPDATE && index != null && !readable.covers(index);
     }
 
     private Operation.Scripted completed(Operation.Scripted given, Catalog catalog) {
@@ -321,7 +336,8 @@ final class WriteRequest extends DocumentRequest {
             case Outcome.Missing _ ->
                 new SluiceException(404, "document_missing_exception", "[" + id + "]: document missing");
             case Outcome.Conflict conflict -> WriteCondition.conflict(id, condition.explain(conflict));
-            case Outcome.Failed failed -> failed.cause();
+            case Outcome.Failed failed ->
+                item != null && isBlind() ? StoredValues.withheldFrom(failed.cause()) : failed.cause();
         };
     }
 

@@ -1,13 +1,13 @@
 package io.sluice.rest.guard;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.access.Refusals;
+import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.security.User;
 import io.sluice.security.WrongPasswordException;
-import io.sluice.source.SourceFilter;
-import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -26,17 +26,7 @@ public final class AuditEntry {
     private static final List<String> NAMES =
             List.of("index", "target", "name", "snapshot", "node", "task_id", "store", "set");
 
-    private static final SourceFilter OF_REQUEST =
-            new SourceFilter(true, words("""
-                    name id ids username owner expiration max_staleness role_descriptors cluster indices index alias aliases
-                    actions source.index dest.index rename_pattern rename_replacement to level persistent transient commands
-                    leader_index keep_jobs"""), words("*.filter *routing *.metadata *.description"));
-
-    private static final SourceFilter OF_ANSWER = new SourceFilter(
-            true, words("id task acknowledged created updated deleted invalidated_api_keys"), List.of());
-
     private static final int MAX_TEXT_LENGTH = 1_000;
-    private static final int MAX_BODY_BYTES = 32 << 10;
 
     /** A request that takes longer also gets a line while it runs, in case its node does not live to see its end. */
     private static final Executor WHEN_IT_TAKES_LONG = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
@@ -44,6 +34,14 @@ public final class AuditEntry {
     private final AuditLog log;
     private final ObjectNode facts = Json.object();
     private final ObjectNode done = Json.object();
+    private final ArrayNode stored = Json.MAPPER.createArrayNode();
+
+    /** What the last try would change, until that is known to be stored. Null if it changes nothing. */
+    private @Nullable ArrayNode tried;
+
+    /** Null while only the status can tell. */
+    private @Nullable Boolean changed;
+
     private boolean signedIn;
     private boolean begun;
 
@@ -58,28 +56,25 @@ public final class AuditEntry {
             signedIn = true;
             put("user", user.name());
             put("key_name", user.keyName());
+            put("key_maker", user.keyMaker());
         }
         put("address", address);
         put("opaque_id", opaqueId);
         put("method", method);
     }
 
-    private static List<String> words(String text) {
-        return List.of(text.split("\\s+", -1));
-    }
-
     /** Only if the route manages is an {@code id} in its path that of a script or the like, and not of a document. */
     public synchronized void onRoute(String route, Map<String, String> path, boolean manages) {
         put("action", route);
-        for (String name : NAMES) put(name.equals("node") ? "target_node" : name, path.get(name));
+        for (String name : NAMES) {
+            if (path.containsKey(name)) facts.put(name.equals("node") ? "target_node" : name, path.get(name));
+        }
         if (manages) put("id", path.get("id"));
     }
 
     /** It is about to be carried out. */
     public void onBegin(byte[] body) {
-        ObjectNode details = Json.object();
-        copy(OF_REQUEST, body, "request", details);
-        onBegin(details);
+        onBegin(AuditedBody.ofRequest(body));
     }
 
     /** The same, with what its handler has to say. */
@@ -95,7 +90,25 @@ public final class AuditEntry {
 
     /** With the answer as its handler made it, before the sender's {@code filter_path} could leave anything out. */
     public synchronized void onResult(byte[] body) {
-        copy(OF_ANSWER, body, "result", done);
+        done.setAll(AuditedBody.ofAnswer(body));
+    }
+
+    public synchronized void onOutcome(boolean hasChanged) {
+        changed = hasChanged;
+    }
+
+    public void onTry(Catalog before, Catalog after) {
+        ArrayNode difference = before.equals(after) ? null : AuditedChanges.between(before, after);
+        synchronized (this) {
+            tried = difference;
+        }
+    }
+
+    public synchronized void onStored() {
+        if (tried == null) return;
+        stored.addAll(tried);
+        tried = null;
+        changed = true;
     }
 
     public synchronized void onFailure(SluiceException failure) {
@@ -111,27 +124,36 @@ public final class AuditEntry {
         ended = true;
         facts.put("status", status);
         if (deniedItems > 0) facts.put("denied_items", deniedItems);
-        // A job that meets a conflict has a 4xx, and has changed things all the same.
-        boolean changedNothing = status / 100 == 4 && !done.has("result");
-        if (!signedIn) log.addRefusal("sign_in_refused", facts);
-        else if (begun && !changedNothing) log.addChange(status < 400 ? "done" : "failed", facts.setAll(done));
-        else log.addRefusal(status == 403 || deniedItems > 0 ? "denied" : "rejected", facts);
+        boolean denied = status == 403 || deniedItems > 0;
+        boolean isChange = signedIn && begun && (changed != null ? changed : mayHaveChanged(status));
+        // A request of which only a part was denied has a line in each file.
+        if (denied || !isChange)
+            log.addRefusal(!signedIn ? "sign_in_refused" : denied ? "denied" : "rejected", shortened(facts));
+        if (!isChange) return;
+        if (!stored.isEmpty()) done.set("changes", stored);
+        if (status >= 500 && tried != null && !tried.isEmpty()) done.set("changes_in_doubt", tried);
+        log.addChange(status < 400 ? "done" : "failed", facts.setAll(done));
+    }
+
+    /** A job that meets a conflict has a 4xx and a result. A wait for the end of a change may time out, or lose its client. */
+    private boolean mayHaveChanged(int status) {
+        return status / 100 != 4 || status == 408 || status == 499 || done.has("result");
     }
 
     private void put(String name, @Nullable String text) {
-        if (text != null)
-            facts.put(name, text.length() > MAX_TEXT_LENGTH ? text.substring(0, MAX_TEXT_LENGTH) + "..." : text);
+        if (text != null) facts.put(name, shortened(text));
     }
 
-    private static void copy(SourceFilter parts, byte[] body, String name, ObjectNode into) {
-        if (body.length == 0) return;
-        try {
-            byte[] kept = parts.apply(body);
-            if (kept.length > MAX_BODY_BYTES)
-                into.put(name + "_cut", new String(kept, 0, MAX_BODY_BYTES, StandardCharsets.UTF_8));
-            else if (Json.parse(kept) instanceof ObjectNode json && !json.isEmpty()) into.set(name, json);
-        } catch (RuntimeException _) {
-            // The body is not the JSON that it should be, and the handler says so.
-        }
+    /** Anybody can cause a refusal, so its names are cut too. */
+    private static ObjectNode shortened(ObjectNode facts) {
+        ObjectNode copy = facts.deepCopy();
+        facts.forEachEntry((name, value) -> {
+            if (value.isTextual()) copy.put(name, shortened(value.asText()));
+        });
+        return copy;
+    }
+
+    private static String shortened(String text) {
+        return text.length() > MAX_TEXT_LENGTH ? text.substring(0, MAX_TEXT_LENGTH) + "..." : text;
     }
 }

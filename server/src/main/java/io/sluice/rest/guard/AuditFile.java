@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
@@ -27,13 +29,21 @@ final class AuditFile implements AutoCloseable {
     /** With the pause, at most 10 MB a second. */
     private static final int MAX_WAITING_BYTES = 1 << 20;
 
+    /** Once those are waiting, each sender may still add so much, so that a flood loses only its own lines. */
+    private static final int RESERVE_BYTES = 64 << 10;
+
+    private static final int FAMILY_RESERVE_BYTES = 32 * RESERVE_BYTES;
+    private static final int ALL_RESERVES_BYTES = 16 << 20;
+
     private static final Duration PAUSE = Duration.ofMillis(100);
 
     private final Path file;
     private final long fileBytes;
     private final LongFunction<byte[]> lossLine;
     private final Thread writer;
-    private final ByteArrayOutputStream waiting = new ByteArrayOutputStream();
+    private final Map<AuditSender, Integer> reserveUsed = new HashMap<>();
+    private final Map<String, Integer> familyReserveUsed = new HashMap<>();
+    private ByteArrayOutputStream waiting = new ByteArrayOutputStream();
     private long waitingLines;
     private long lostLines;
     private boolean closed;
@@ -50,14 +60,23 @@ final class AuditFile implements AutoCloseable {
     }
 
     /** The line must have its line break. It does not block. */
-    synchronized void add(byte[] line) {
-        if (waiting.size() + line.length > MAX_WAITING_BYTES) {
+    synchronized void add(AuditSender sender, byte[] line) {
+        if (waiting.size() < MAX_WAITING_BYTES || takesReserve(sender, Math.min(line.length, RESERVE_BYTES))) {
+            waiting.writeBytes(line);
+            waitingLines++;
+        } else {
             lostLines++;
-            return;
         }
-        waiting.writeBytes(line);
-        waitingLines++;
         notifyAll();
+    }
+
+    private boolean takesReserve(AuditSender sender, int bytes) {
+        if (waiting.size() >= ALL_RESERVES_BYTES
+                || reserveUsed.getOrDefault(sender, 0) >= RESERVE_BYTES
+                || familyReserveUsed.getOrDefault(sender.family(), 0) >= FAMILY_RESERVE_BYTES) return false;
+        reserveUsed.merge(sender, bytes, Integer::sum);
+        familyReserveUsed.merge(sender.family(), bytes, Integer::sum);
+        return true;
     }
 
     private void run() {
@@ -79,7 +98,9 @@ final class AuditFile implements AutoCloseable {
             batch = waiting.toByteArray();
             lines = waitingLines + lostLines;
             last = closed;
-            waiting.reset();
+            waiting = new ByteArrayOutputStream();
+            reserveUsed.clear();
+            familyReserveUsed.clear();
             waitingLines = 0;
             lostLines = 0;
         }
@@ -115,6 +136,8 @@ final class AuditFile implements AutoCloseable {
     }
 
     private void rotate() throws IOException {
+        if (Files.exists(aged(FILES - 1)) && Files.exists(aged(FILES - 2)))
+            FairShares.merge(aged(FILES - 1), aged(FILES - 2), fileBytes);
         for (int age = FILES - 1; age > 0; age--) {
             if (Files.exists(aged(age - 1))) Files.move(aged(age - 1), aged(age), StandardCopyOption.REPLACE_EXISTING);
         }

@@ -30,11 +30,11 @@ public final class AuditLog implements AutoCloseable {
     }
 
     void addChange(String event, ObjectNode facts) {
-        changes.add(line(event, facts));
+        changes.add(AuditSender.of(facts), line(event, facts));
     }
 
     void addRefusal(String event, ObjectNode facts) {
-        refusals.add(line(event, facts));
+        refusals.add(AuditSender.of(facts), line(event, facts));
     }
 
     private byte[] loss(long lines) {

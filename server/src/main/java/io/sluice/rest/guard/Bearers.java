@@ -111,7 +111,9 @@ public final class Bearers implements AutoCloseable {
             String end = key.endAt(System.currentTimeMillis());
             if (end != null) throw Refusals.unauthorized(which + end);
             return new Verdict(
-                    User.holding(key.id(), key.name(), grants.get(List.of(key.descriptors()))), list, key.endMillis());
+                    User.holding(key.id(), key.name(), key.maker(), grants.get(List.of(key.descriptors()))),
+                    list,
+                    key.endMillis());
         });
     }
 
@@ -126,7 +128,7 @@ public final class Bearers implements AutoCloseable {
                         throw Refusals.forbidden(
                                 "the token of [" + claims.subject() + "] names no role that this cluster has");
                     return new Verdict(
-                            User.holding("jwt:" + claims.subject(), null, grants.get(texts)),
+                            User.holding("jwt:" + claims.subject(), null, null, grants.get(texts)),
                             list,
                             System.currentTimeMillis() + VERDICT_LASTS_MILLIS);
                 }));

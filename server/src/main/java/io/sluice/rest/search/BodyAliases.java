@@ -2,6 +2,7 @@ package io.sluice.rest.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
@@ -35,6 +36,7 @@ final class BodyAliases {
     private static final int NAME_BYTES = 32;
 
     private final Catalog catalog;
+    private final Scope scope;
     private final List<IndexRef> searched;
     private final List<IndexMetadata> indices;
     private long comparisons;
@@ -42,7 +44,8 @@ final class BodyAliases {
     /** Only a shard parses a query string, so it may ask for any alias. */
     private boolean needsEveryAlias;
 
-    private BodyAliases(List<ShardRef> shards, Catalog catalog) {
+    private BodyAliases(List<ShardRef> shards, Catalog catalog, Scope scope) {
+        this.scope = scope;
         this.catalog = catalog;
         searched = shards.stream().map(ShardRef::index).distinct().toList();
         indices = searched.stream()
@@ -56,11 +59,12 @@ final class BodyAliases {
                 || !body.request().refinements().indexBoosts().isEmpty();
     }
 
-    static SearchBody resolved(SearchBody body, List<ShardRef> shards, Catalog catalog, MemoryClaim memory) {
+    static SearchBody resolved(
+            SearchBody body, List<ShardRef> shards, Catalog catalog, Scope scope, MemoryClaim memory) {
         List<Refinements.IndexBoost> boosts = body.request().refinements().indexBoosts();
         boolean namesIndexField = body.namesIndexField() || filtersByIndexField(shards);
         if (!namesIndexField && boosts.isEmpty()) return body;
-        BodyAliases aliases = new BodyAliases(shards, catalog);
+        BodyAliases aliases = new BodyAliases(shards, catalog, scope);
         ObjectNode json = Json.parse(body.bytes()) instanceof ObjectNode given ? given : Json.object();
         if (namesIndexField) json.set(Refinements.ALIASES, aliases.namedIn(json, memory));
         if (!boosts.isEmpty()) json.set("indices_boost", aliases.byIndex(boosts));
@@ -142,8 +146,9 @@ final class BodyAliases {
 
     /** A name must exist, and only {@code _all} may start as it does. A wildcard matters only for the indices that are searched. */
     private List<IndexMetadata> reachedBy(String pattern) {
+        if (pattern.equals("_all")) return indices;
         if (!Wildcards.isPattern(pattern) || pattern.startsWith("_"))
-            return IndexExpression.of(List.of(pattern)).andClosed().indices(catalog);
+            return IndexExpression.of(List.of(pattern), scope).andClosed().indices(catalog);
         return indices.stream()
                 .filter(index -> matches(pattern, index.name())
                         || firstAlias(index, pattern).isPresent())

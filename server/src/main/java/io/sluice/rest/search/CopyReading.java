@@ -64,7 +64,7 @@ public final class CopyReading {
     }
 
     public CompletableFuture<IndexTarget> lookUp(IndexResolver names, String name) {
-        return names.single(name, parameters.maxStaleness());
+        return names.single(name, parameters.scope(), parameters.maxStaleness());
     }
 
     /** Whether an item's failure should fail this attempt, since the next may do better. */

@@ -3,8 +3,6 @@ package io.sluice.rest.search;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.access.Refusals;
-import io.sluice.access.Scope;
-import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.indices.IndexResolver;
 import io.sluice.json.Json;
@@ -14,17 +12,15 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.rest.RestRequest;
 import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.TermsLookup;
-import io.sluice.search.request.Refinements;
 import io.sluice.source.SourceFilter;
 import io.sluice.source.SourcePaths;
-import io.sluice.source.Wildcards;
 import java.util.List;
 import java.util.Optional;
 
-/** What a body may learn of other indices, and of the fields that a mapping hides. Who may write can copy those, so may learn all. */
+/** What a body may learn of the fields that a mapping hides. Who may write can copy those, so may learn all. */
 record HiddenFields(Searches searches, RestRequest request) {
     SearchBody allowed(SearchBody body) {
-        requireNamesWithinScope(body);
+
         if (request.user().grants().maySeeHiddenFields()) return body;
         if (body.request().contents().hiddenSource()) throw Refusals.hidden("[hidden_source]");
         // A lookup that found nothing instead would lift a must_not in silence.
@@ -33,21 +29,6 @@ record HiddenFields(Searches searches, RestRequest request) {
                 throw Refusals.hidden("a lookup of the hidden field [" + lookup.path() + "]");
         }
         return body;
-    }
-
-    private void requireNamesWithinScope(SearchBody body) {
-        Scope scope = request.user().scope();
-        if (scope.isAll()) return;
-        Catalog catalog = searches.resolver().cached();
-        for (TermsLookup lookup : body.lookups()) {
-            // One that names no index means the one that is searched.
-            if (!lookup.index().isEmpty()) IndexResolver.requireWithin(catalog, lookup.index(), scope);
-        }
-        // A boost reads nothing, but its 404 would tell which indices exist.
-        for (Refinements.IndexBoost boost : body.request().refinements().indexBoosts()) {
-            if (!Wildcards.isPattern(boost.pattern()) && !boost.pattern().equals("_all"))
-                IndexResolver.requireWithin(catalog, boost.pattern(), scope);
-        }
     }
 
     /** It does without the schema, which must not be compiled on an I/O thread. */
@@ -59,7 +40,9 @@ record HiddenFields(Searches searches, RestRequest request) {
     }
 
     private IndexMetadata indexNamed(String name) {
-        return IndexResolver.single(searches.resolver().cached(), name).index();
+        return IndexResolver.single(
+                        searches.resolver().cached(), name, request.user().scope())
+                .index();
     }
 
     /** As in OpenSearch, a document is liked by what it shows, and by the fields that have {@code store} or a {@code term_vector}. */

@@ -29,6 +29,8 @@ record LikedDocuments(
 
     CompletableFuture<Optional<byte[]>> sourceOf(TermsLookup liked) {
         String index = indexOf(liked);
+        // A point in time has its own names, and would say which of the others are missing.
+        parameters.scope().require(index);
         return or(or(inPointInTime(index, liked), () -> search(index, liked)), () -> get(index, liked));
     }
 
@@ -87,6 +89,7 @@ record LikedDocuments(
                                 index,
                                 liked.id(),
                                 liked.routing(),
+                                parameters.scope(),
                                 parameters.request().memory())
                         .copy()
                         .completeOnTimeout(Optional.empty(), patienceMillis, TimeUnit.MILLISECONDS)

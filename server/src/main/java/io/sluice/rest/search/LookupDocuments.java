@@ -35,6 +35,7 @@ record LookupDocuments(
                         lookup.index(),
                         lookup.id(),
                         lookup.routing(),
+                        parameters.scope(),
                         parameters.request().memory());
         if (parameters.maxStaleness().toMillis() > Freshness.LIMIT_MILLIS) return orFromACopy(get, lookup);
         if (!searches.mayFallBack(parameters, outer)) return get;
@@ -75,17 +76,18 @@ record LookupDocuments(
 
     /** As a get would, it asks one shard of one index, whatever an alias's filter says. */
     private CompletableFuture<Optional<byte[]>> search(TermsLookup lookup, Consumer<SearchInputs> read) {
-        return Cancellable.then(searches.resolver().single(lookup.index(), parameters.maxStaleness()), target -> {
-            String given = lookup.routing() == null || lookup.routing().isEmpty() ? null : lookup.routing();
-            String key = target.documentRouting(given);
-            if (key == null && target.index().mappings().has("_routing"))
-                throw SluiceException.illegalArgument("routing is required for [" + lookup.index() + "]");
-            byte[] body = Json.toBytes(DocumentSearch.bodyFor(lookup.id(), parameters.timeout(outer)));
-            int shard = Routing.shardOf(target.index(), Objects.requireNonNullElse(key, lookup.id()));
-            return Cancellable.map(
-                    new DocumentSearch(searches, read)
-                            .first(parameters.inShard(target.index().name(), shard, body)),
-                    found -> found.map(DocumentSearch.Found::source));
-        });
+        return Cancellable.then(
+                searches.resolver().single(lookup.index(), parameters.scope(), parameters.maxStaleness()), target -> {
+                    String given = lookup.routing() == null || lookup.routing().isEmpty() ? null : lookup.routing();
+                    String key = target.documentRouting(given);
+                    if (key == null && target.index().mappings().has("_routing"))
+                        throw SluiceException.illegalArgument("routing is required for [" + lookup.index() + "]");
+                    byte[] body = Json.toBytes(DocumentSearch.bodyFor(lookup.id(), parameters.timeout(outer)));
+                    int shard = Routing.shardOf(target.index(), Objects.requireNonNullElse(key, lookup.id()));
+                    return Cancellable.map(
+                            new DocumentSearch(searches, read)
+                                    .first(parameters.inShard(target.index().name(), shard, body)),
+                            found -> found.map(DocumentSearch.Found::source));
+                });
     }
 }

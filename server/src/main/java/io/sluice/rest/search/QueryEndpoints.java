@@ -48,27 +48,29 @@ record QueryEndpoints(Searches searches) {
     private CompletableFuture<RestResponse> explain(RestRequest request) {
         JsonNode query = queryOf(request);
         if (query.isMissingNode()) throw SluiceException.invalid("query is missing");
-        return Cancellable.then(searches.single(request.required("index")), target -> {
-            ObjectNode reply = Json.object()
-                    .put("_index", target.index().name())
-                    .put("_id", request.required("id"))
-                    .put("matched", false);
-            ObjectNode itself = Json.object();
-            itself.putObject("ids").putArray("values").add(request.required("id"));
-            ObjectNode explained = Json.object()
-                    .put("explain", true)
-                    .<ObjectNode>set("query", query)
-                    .set("post_filter", itself);
-            return Cancellable.then(
-                    search(request, Json.object().set("query", itself)).answer(),
-                    found -> found.gathered().page().isEmpty()
-                            ? CompletableFuture.completedFuture(RestResponse.json(404, reply))
-                            : search(request, explained)
-                                    .respond(
-                                            (answer, _) -> withExplanation(
-                                                    reply, answer.gathered().page()),
-                                            _ -> {}));
-        });
+        return Cancellable.then(
+                searches.single(request.required("index"), request.user().scope()), target -> {
+                    ObjectNode reply = Json.object()
+                            .put("_index", target.index().name())
+                            .put("_id", request.required("id"))
+                            .put("matched", false);
+                    ObjectNode itself = Json.object();
+                    itself.putObject("ids").putArray("values").add(request.required("id"));
+                    ObjectNode explained = Json.object()
+                            .put("explain", true)
+                            .<ObjectNode>set("query", query)
+                            .set("post_filter", itself);
+                    return Cancellable.then(
+                            search(request, Json.object().set("query", itself)).answer(),
+                            found -> found.gathered().page().isEmpty()
+                                    ? CompletableFuture.completedFuture(RestResponse.json(404, reply))
+                                    : search(request, explained)
+                                            .respond(
+                                                    (answer, _) -> withExplanation(
+                                                            reply,
+                                                            answer.gathered().page()),
+                                                    _ -> {}));
+                });
     }
 
     private static byte[] withExplanation(ObjectNode reply, List<Hit> hits) {

@@ -142,6 +142,7 @@ record RankEvalEndpoint(Searches searches) {
                 answers -> CompletableFuture.supplyAsync(() -> {
                     request.memory().add(2 * JsonSize.of(answers.body()).treeBytes());
                     return RestResponse.ok(summary(Json.parse(answers.body()).get("responses"), all, metric))
+                            .withItems(answers.itemStatuses())
                             .withLastCheck(() -> {
                                 CompletableFuture<RestResponse> again =
                                         answers.lastCheck().replacement();

@@ -1,6 +1,5 @@
 package io.sluice.rest.search;
 
-import io.sluice.access.Scope;
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.DeletedIndexRetry;
@@ -11,9 +10,7 @@ import io.sluice.search.answer.Answer;
 import io.sluice.search.answer.SearchInputs;
 import io.sluice.search.gather.ResolvedSearch;
 import io.sluice.search.message.SearchBody;
-import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.TermsLookup;
-import io.sluice.search.request.SearchRequest;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -110,25 +107,8 @@ final class RetriedSearch {
         return Cancellable.then(
                 inTime(resolved, started, () -> withoutTerms(started)),
                 search -> Cancellable.recover(
-                        Cancellable.map(
-                                run(withinScope(search)),
-                                answer -> answer.restingOn(Objects.requireNonNull(inputs.get()))),
+                        Cancellable.map(run(search), answer -> answer.restingOn(Objects.requireNonNull(inputs.get()))),
                         failure -> lostAnIndex(failure) ? lookAgain(search) : CompletableFuture.failedFuture(failure)));
-    }
-
-    /** Names are checked as they are looked up. But a point in time brings its own indices, and its id may be anybody's. */
-    private ResolvedSearch withinScope(ResolvedSearch search) {
-        Scope scope = parameters.request().user().scope();
-        SearchRequest.PointInTime held = body.request().pointInTime();
-        if (scope.isAll() || held == null) return search;
-        try {
-            for (ShardRef shard : search.shards())
-                scope.requireBehind("the id", shard.index().name());
-            return search;
-        } catch (SluiceException refusal) {
-            searches.service().fixedViews().endSearch(held.id());
-            throw refusal;
-        }
     }
 
     private CompletableFuture<Answer> run(ResolvedSearch search) {

@@ -1,5 +1,6 @@
 package io.sluice.rest.search;
 
+import io.sluice.access.Scope;
 import io.sluice.error.SluiceException;
 import io.sluice.json.TimeValues;
 import io.sluice.rest.IndexParams;
@@ -159,5 +160,9 @@ record SearchParameters(
                     "Keep alive for request (" + text + ") is too large. It must be less than (24h).");
         }
         return keepAlive.toMillis();
+    }
+
+    Scope scope() {
+        return request.user().scope();
     }
 }

@@ -1,5 +1,6 @@
 package io.sluice.rest.search;
 
+import io.sluice.access.Scope;
 import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
@@ -125,11 +126,11 @@ record Searches(
     }
 
     /** The one index of an endpoint that is put as a search. Its name may be as old as that search accepts. */
-    CompletableFuture<IndexTarget> single(String name) {
+    CompletableFuture<IndexTarget> single(String name, Scope scope) {
         Duration limit = fallback.limit();
         return limit == null
-                ? resolver.single(name)
-                : fallback.either(() -> resolver.single(name), () -> resolver.single(name, limit));
+                ? resolver.single(name, scope)
+                : fallback.either(() -> resolver.single(name, scope), () -> resolver.single(name, scope, limit));
     }
 
     /** Without the operator's default for {@code max_staleness}, unless the parameters have it already. */
@@ -283,9 +284,15 @@ record Searches(
                         SearchParameters.keepAliveMillis("keep_alive", pointInTime.keepAlive()),
                         parameters.timeout(body.request()),
                         SortTypes.of(body.request()),
-                        alias)
+                        alias,
+                        parameters.scope())
                 .thenApply(pinned -> {
                     try {
+                        // A home of release 0.6.0 has not checked that.
+                        for (ShardRef shard : pinned.shards())
+                            parameters
+                                    .scope()
+                                    .requireBehind("the id", shard.index().name());
                         pinned.shards().stream()
                                 .map(shard -> shard.index().uuid())
                                 .distinct()
@@ -329,6 +336,7 @@ record Searches(
                                         body,
                                         shards,
                                         names,
+                                        parameters.scope(),
                                         parameters.request().memory()),
                                 shards),
                 System.currentTimeMillis(),

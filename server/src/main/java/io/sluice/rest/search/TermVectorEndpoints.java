@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
 import io.sluice.failure.Errors;
-import io.sluice.indices.IndexResolver;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.json.JsonSize;
@@ -80,12 +79,11 @@ record TermVectorEndpoints(Searches searches) {
                                 .put("field", ""));
         var search = new SearchBody(Json.toBytes(body));
         String index = indexOf(entry, request);
-        IndexResolver.requireWithin(
-                searches.resolver().cached(), index, request.user().scope());
+
         SearchParameters asked = new SearchParameters(request)
                 .inner(index, entry.path("routing").asText(request.param("routing")), search.bytes());
         return Cancellable.then(
-                searches.single(index),
+                searches.single(index, request.user().scope()),
                 target -> Cancellable.map(searches.of(asked, search, false).answer(), answer -> {
                     byte[] rendered = answer.render().body();
                     request.memory().add(JsonSize.of(rendered).treeBytes());

@@ -123,6 +123,7 @@ public final class FixedViews {
         handle(SHARDS, message -> {
             BeginSearch request = Records.fromBytes(message, BeginSearch.class);
             OpenView view = find(request.id(), Kind.POINT_IN_TIME);
+            view.requireWithin(request.scope());
             return view.mappings
                     .areMixed(request.sort(), schemas)
                     .thenApply(mixed -> Records.toBytes(new Begun(
@@ -258,9 +259,15 @@ public final class FixedViews {
 
     /** Begins a search, for which {@link #endSearch} must follow. */
     public CompletableFuture<PinnedShards> shardsOf(
-            String pointInTime, long keepAliveMillis, Duration timeout, SortTypes sort, @Nullable String alias) {
+            String pointInTime,
+            long keepAliveMillis,
+            Duration timeout,
+            SortTypes sort,
+            @Nullable String alias,
+            Scope scope) {
         Duration bounded = Duration.ofMillis(Math.clamp(timeout.toMillis(), 0, LONGEST_PAGE_MILLIS));
-        byte[] request = Records.toBytes(new BeginSearch(pointInTime, keepAliveMillis, bounded, sort, alias));
+        byte[] request =
+                Records.toBytes(new BeginSearch(pointInTime, keepAliveMillis, bounded, sort, alias, scope.unlessAll()));
         return callHome(pointInTime, Kind.POINT_IN_TIME, SHARDS, request, timeout)
                 .thenApply(reply -> {
                     Begun begun = Records.fromBytes(reply, Begun.class);

@@ -31,7 +31,8 @@ final class ViewMessages {
             long keepAliveMillis,
             Duration timeout,
             SortTypes sort,
-            @Tag(1) @Appended @Nullable String alias) {}
+            @Tag(1) @Appended @Nullable String alias,
+            @Tag(2) @Nullable Scope scope) {}
 
     /** It has aliases if the request had one. */
     record Begun(

@@ -76,7 +76,8 @@ public record JobStep(
         JobCounts counts = before.counts();
         int done = passedBy(before);
         for (; done < outcomes.size() && !outcomes.get(done).isRefusal(); done++)
-            counts = counts.plus(JobCounts.of(index, operations.get(done), outcomes.get(done), proceeds))
+            counts = counts.plus(JobCounts.of(index, operations.get(done), outcomes.get(done), proceeds)
+                            .withoutValues())
                     .withFirstFailures(MAX_FAILURES);
         return new JobTally(job, done == positions.size() ? end : positions.get(done), counts);
     }

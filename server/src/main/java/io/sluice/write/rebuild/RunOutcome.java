@@ -2,6 +2,7 @@ package io.sluice.write.rebuild;
 
 import io.sluice.error.SluiceException;
 import io.sluice.write.Document;
+import io.sluice.write.StoredValues;
 import io.sluice.write.message.FeedState;
 import io.sluice.write.primary.ChangeRun;
 import java.util.ArrayList;
@@ -36,7 +37,7 @@ final class RunOutcome {
                         new FeedState.Refusal(
                                 id,
                                 document.routing(),
-                                brief(cause.reason()),
+                                brief(StoredValues.withheldFrom(cause).reason()),
                                 cause.type().equals(FeedState.Refusal.COLLISION)));
             } else {
                 cursor = change.seqNo() - 1;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
@@ -23,7 +24,7 @@ final class JobRoomTest {
         Catalog catalog = new Catalog("cluster", 1, new TreeMap<>(), List.of()).with(index);
         var order = new QueryOrder(
                 QueryOrder.Verb.UPDATE,
-                IndexExpression.of(List.of("as*")),
+                IndexExpression.of(List.of("as*"), Scope.ALL),
                 List.of(),
                 "{}",
                 null,

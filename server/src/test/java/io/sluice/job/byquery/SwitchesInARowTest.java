@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.access.Scope;
 import io.sluice.binary.Decoder;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
@@ -60,7 +61,7 @@ final class SwitchesInARowTest {
     private static MatchIndices jobOn(String pattern, Map<String, String> heirs) {
         var order = new QueryOrder(
                 QueryOrder.Verb.DELETE,
-                IndexExpression.of(List.of(pattern)),
+                IndexExpression.of(List.of(pattern), Scope.ALL),
                 List.of(),
                 "{}",
                 null,

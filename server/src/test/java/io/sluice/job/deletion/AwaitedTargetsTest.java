@@ -3,6 +3,7 @@ package io.sluice.job.deletion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.indices.IndexExpression;
 import io.sluice.indices.metadata.IndexSettings;
@@ -29,7 +30,7 @@ final class AwaitedTargetsTest {
         "copy -copy, true"
     })
     void aDeletionReachesATargetAsItWouldAnIndex(String parts, boolean reached) {
-        assertThat(AwaitedTargets.wouldReach(IndexExpression.of(List.of(parts.split(" ", -1))), "copy"))
+        assertThat(AwaitedTargets.wouldReach(IndexExpression.of(List.of(parts.split(" ", -1)), Scope.ALL), "copy"))
                 .isEqualTo(reached);
     }
 
@@ -41,7 +42,7 @@ final class AwaitedTargetsTest {
     }
 
     private static Catalog afterDeleting(String... parts) {
-        IndexExpression names = IndexExpression.of(List.of(parts));
+        IndexExpression names = IndexExpression.of(List.of(parts), Scope.ALL);
         return AwaitedTargets.forestalled(
                 new Catalog("cluster", 1, new TreeMap<>(), List.of()), Map.of(7L, List.of("copy")), names, catalog -> {
                     var _ = names.concreteIndices(catalog);
@@ -51,10 +52,11 @@ final class AwaitedTargetsTest {
 
     @Test
     void aJobThatCannotBeReadIsDeniedAllThatADeletionReaches() {
-        assertThat(AwaitedTargets.targetsOf(null, IndexExpression.of(List.of("a", "b"))))
+        assertThat(AwaitedTargets.targetsOf(null, IndexExpression.of(List.of("a", "b"), Scope.ALL)))
                 .containsExactly("a", "b");
-        assertThat(deniedBy(IndexExpression.of(List.of("a", "b*", "-b2")))).containsExactly("a", "b1");
-        assertThat(deniedBy(new IndexExpression(List.of("a", "b*"), true, true, false, true)))
+        assertThat(deniedBy(IndexExpression.of(List.of("a", "b*", "-b2"), Scope.ALL)))
+                .containsExactly("a", "b1");
+        assertThat(deniedBy(new IndexExpression(List.of("a", "b*"), true, true, false, true, null)))
                 .containsExactly("a");
     }
 
@@ -83,7 +85,7 @@ final class AwaitedTargetsTest {
                 () -> {
                     throw new CancellationException();
                 },
-                IndexExpression.of(List.of(name)),
+                IndexExpression.of(List.of(name), Scope.ALL),
                 catalog);
     }
 }

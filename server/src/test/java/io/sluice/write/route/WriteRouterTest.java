@@ -5,6 +5,7 @@ import static io.sluice.write.Operations.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.Scope;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.catalog.IndexMetadata;
@@ -377,7 +378,7 @@ class WriteRouterTest {
         LaggingCatalog lagging = new LaggingCatalog(catalog);
         IndexResolver resolver = new IndexResolver(lagging);
         Route refresh = new DocumentEndpoints(
-                        router, resolver, (name, _) -> resolver.forWrite(name), new Schemas(catalog))
+                        router, resolver, (name, _) -> resolver.forWrite(name, Scope.ALL), new Schemas(catalog))
                 .routes().stream()
                         .filter(route -> route.name().equals("refresh"))
                         .findFirst()

@@ -61,7 +61,8 @@ public final class HealthEndpoint {
         int level = LEVELS.indexOf(request.choice("level", LEVELS));
         // There is no queue of cluster events, so waiting for it to empty takes no time.
         request.choice("wait_for_events", PRIORITIES);
-        IndexExpression indices = IndexParams.withOptions(IndexExpression.lenient(request.list("index")), request);
+        IndexExpression indices = IndexParams.withOptions(
+                IndexExpression.lenient(request.list("index"), request.user().scope()), request);
         List<String> names = indices.parts().stream()
                 .filter(part -> !Wildcards.isPattern(part) && !part.startsWith("-"))
                 .toList();

@@ -53,7 +53,7 @@ public final class AnalyzeEndpoint {
         String index = request.param("index");
         return index == null
                 ? answer(request, null, body)
-                : resolver.single(index)
+                : resolver.single(index, request.user().scope())
                         .thenComposeAsync(target -> schemas.synonyms().loadPresent(schemas.of(target.index())), threads)
                         .thenCompose(schema -> answer(request, schema, body));
     }

@@ -7,6 +7,7 @@ import io.sluice.indices.metadata.CatalogEditor;
 import io.sluice.indices.metadata.Narrowing;
 import io.sluice.job.JobRequest;
 import io.sluice.json.Json;
+import io.sluice.rest.RequestAuthor;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import java.time.Duration;
@@ -36,7 +37,8 @@ public final class ChangeRequests {
         if (request.has("master_timeout") && !timeout.equals(byOlderName))
             throw SluiceException.illegalArgument(
                     "[cluster_manager_timeout] and [master_timeout] are one option, and are set to two different values");
-        return ChangeTerms.asked(request.arrival().deadlineWhileAwaited(timeout));
+        return ChangeTerms.asked(request.arrival().deadlineWhileAwaited(timeout))
+                .by(RequestAuthor.of(request));
     }
 
     /** For a request that starts a job. */

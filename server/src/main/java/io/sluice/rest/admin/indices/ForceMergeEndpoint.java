@@ -52,7 +52,8 @@ public record ForceMergeEndpoint(IndexResolver resolver, WriteRouter router, Hea
                     .apply(indices, left -> router.forceMerge(left, Math.max(0, maxSegments), onlyDeletes));
             if (!wait && !merged.isDone()) return CompletableFuture.completedFuture(leaveRunning(merged));
             IndexExpression names = IndexExpression.lenient(
-                    indices.stream().map(IndexMetadata::name).toList());
+                    indices.stream().map(IndexMetadata::name).toList(),
+                    request.user().scope());
             return LongWait.unlessReplicasAreHeldUp(health, names, "the merge", merged)
                     .thenApply(ForceMergeEndpoint::done);
         });

@@ -64,7 +64,8 @@ public final class HistoryEndpoints {
     private CompletableFuture<RestResponse> history(RestRequest request) {
         HistorySummary.Span span = span(request);
         return resolver.latest().thenCompose(catalog -> {
-            IndexMetadata index = BranchJobs.requireHistory(BranchJobs.source(request.required("index"), catalog));
+            IndexMetadata index = BranchJobs.requireHistory(BranchJobs.source(
+                    request.required("index"), catalog, request.user().scope()));
             return branches.summaries(index, span).thenApply(shards -> RestResponse.ok(describe(index, span, shards)));
         });
     }
@@ -122,7 +123,9 @@ public final class HistoryEndpoints {
             throw SluiceException.illegalArgument("[to] is " + Instants.print(instant)
                     + ", which is in the future: this node's clock says " + Instants.print(now));
         BranchJobs.Submission submission = submission(request, body);
-        return waits ? answer(jobs.rewindToEnd(submission, instant)) : task(jobs.startRewind(submission, instant));
+        return waits
+                ? answer(request, jobs.rewindToEnd(submission, instant))
+                : task(jobs.startRewind(submission, instant));
     }
 
     private RestResponse cloneIndex(RestRequest request) {
@@ -132,7 +135,7 @@ public final class HistoryEndpoints {
                 submission(request, Bodies.object(request.json(), "clone", "settings", "aliases"));
         String activeCopies = request.param("wait_for_active_shards", "1");
         return waits
-                ? answer(jobs.cloneWithin(submission, activeCopies, timeout))
+                ? answer(request, jobs.cloneWithin(submission, activeCopies, timeout))
                 : task(jobs.startClone(submission, activeCopies));
     }
 
@@ -145,7 +148,9 @@ public final class HistoryEndpoints {
         return RestResponse.ok(Json.object().put("task", job.taskId()));
     }
 
-    private static RestResponse answer(ObjectNode result) {
+    private static RestResponse answer(RestRequest request, ObjectNode result) {
+        // A job that fails may have created its index first.
+        request.audit().onOutcome(true);
         return RestResponse.ok(JobRecord.Ending.requireSuccess(result).get("response"));
     }
 }

@@ -139,14 +139,17 @@ public final class IndexEndpoints {
             return next;
         };
         ChangeTerms terms = ChangeRequests.terms(request);
-        return switched.awaitUnneeded(expression.parts(), resolver.cached())
+        return switched.awaitUnneeded(
+                        expression.parts(), resolver.cached(), request.user().scope())
                 .thenCompose(_ -> awaited.forestall(expression, resolver.cached(), deletion, terms))
                 .thenCompose(_ -> ChangeRequests.edit(editor, request, deletion));
     }
 
     private CompletableFuture<RestResponse> exists(RestRequest request) {
         IndexExpression expression = IndexParams.withOptions(
-                IndexExpression.strict(request.list("index")).andClosed(), request);
+                IndexExpression.strict(request.list("index"), request.user().scope())
+                        .andClosed(),
+                request);
         return resolver.lookUp(expression::indices).thenApply(_ -> RestResponse.empty(200));
     }
 
@@ -210,12 +213,18 @@ public final class IndexEndpoints {
         request.requiredBody();
         ObjectNode addition = IndexLifecycle.untyped(request.json());
         IndexExpression expression = IndexParams.withOptions(
-                IndexExpression.strict(IndexParams.explicit(request).parts()).andClosed(), request);
+                IndexExpression.strict(
+                                IndexParams.explicit(request).parts(),
+                                request.user().scope())
+                        .andClosed(),
+                request);
         boolean writeIndexOnly = request.flag("write_index_only", false);
         return ChangeRequests.edit(editor, request, catalog -> {
             List<IndexMetadata> indices = writeIndexOnly
                     ? expression.parts().stream()
-                            .map(name -> IndexResolver.forWrite(catalog, name).index())
+                            .map(name -> IndexResolver.forWrite(
+                                            catalog, name, request.user().scope())
+                                    .index())
                             .toList()
                     : expression.indices(catalog);
             Catalog changed = CatalogEditor.changeEach(catalog, indices, index -> {

@@ -271,7 +271,7 @@ public final class RankingEndpoints {
         String index = options.requireText("index");
         JsonNode params = options.require("params");
         options.finish();
-        return resolver.single(index)
+        return resolver.single(index, request.user().scope())
                 .thenAcceptAsync(target -> RequestWork.reportingTo(request.memory()::add, () -> {
                     for (int i = 0; i < features.size(); i++)
                         QueryCompiler.compile(

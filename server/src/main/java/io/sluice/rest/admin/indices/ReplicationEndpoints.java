@@ -166,7 +166,9 @@ public record ReplicationEndpoints(
         String name = request.required("index");
         // The other region fences an index without telling any node here.
         return (resolver.isImported(name) ? resolver.lookUp(catalog -> catalog) : resolver.latest())
-                .thenApply(catalog -> IndexResolver.single(catalog, name).index())
+                .thenApply(catalog -> IndexResolver.single(
+                                catalog, name, request.user().scope())
+                        .index())
                 .thenCompose(index -> {
                     if (!index.isImported())
                         return CompletableFuture.completedFuture(RestResponse.ok(describe(index, List.of())));

@@ -2,6 +2,7 @@ package io.sluice.rest.admin.indices;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.Scope;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexExpression;
 import io.sluice.indices.metadata.Bodies;
@@ -22,7 +23,7 @@ final class SnapshotBodies {
     private static final Map<String, String> DEFAULTS =
             Map.of("settings", "{}", "storage_type", "\"local\"", "alias_write_index_policy", "\"preserve\"");
 
-    static final IndexExpression NO_INDEX = IndexExpression.lenient(List.of("*", "-*"));
+    static final IndexExpression NO_INDEX = IndexExpression.lenient(List.of("*", "-*"), Scope.ALL);
 
     private SnapshotBodies() {}
 
@@ -56,7 +57,8 @@ final class SnapshotBodies {
                 (lenient || all) && flag(body, "allow_no_indices", true),
                 open,
                 // The high-level Java client sends "open" unasked, which must not leave closed indices out of a backup.
-                open || IndexParams.expands(states, "closed", true));
+                open || IndexParams.expands(states, "closed", true),
+                null);
     }
 
     static boolean flag(ObjectNode body, String field, boolean fallback) {

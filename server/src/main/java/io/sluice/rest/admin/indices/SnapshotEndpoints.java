@@ -3,6 +3,7 @@ package io.sluice.rest.admin.indices;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.GlobalState;
@@ -253,7 +254,8 @@ public record SnapshotEndpoints(
         Predicate<ClusterHealth> serving =
                 now -> now.activePrimaries() == now.shards().count();
         Predicate<ClusterHealth> done = allExist.negate().or(ClusterHealth::isLoaded);
-        IndexExpression restored = indices.isEmpty() ? SnapshotBodies.NO_INDEX : IndexExpression.lenient(indices);
+        IndexExpression restored =
+                indices.isEmpty() ? SnapshotBodies.NO_INDEX : IndexExpression.lenient(indices, Scope.ALL);
         CompletableFuture<ClusterHealth> loaded = health.await(restored, done, LongWait.LONGEST);
         return LongWait.unlessHeldUp(health, restored, "the restore", loaded)
                 .whenComplete((_, _) -> loaded.cancel(false))

@@ -9,6 +9,7 @@ import io.sluice.job.rebuild.RebuildJobs;
 import io.sluice.job.rebuild.RebuildOrder;
 import io.sluice.job.rebuild.RebuildProgress;
 import io.sluice.json.Json;
+import io.sluice.rest.RequestAuthor;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
@@ -112,6 +113,7 @@ public final class RebuildEndpoints {
             throw SluiceException.illegalArgument("parameter [copy_settings] can not be explicitly set to [false]");
         boolean waits = request.flag("wait_for_completion", true);
         JobRecord.Label task = start(kind, request);
+        request.audit().onOutcome(true);
         ObjectNode answer = Json.object();
         if (waits) {
             String target = request.required("target");
@@ -134,7 +136,14 @@ public final class RebuildEndpoints {
         String source = request.required("index");
         String target = request.required("target");
         RebuildJobs.Switched switched = jobs.switchOver(
-                source, target, acceptsLoss, maxWait, timeout, request.arrival().deadlineOfTries(timeout), awaited);
+                source,
+                target,
+                acceptsLoss,
+                maxWait,
+                timeout,
+                request.arrival().deadlineOfTries(timeout),
+                RequestAuthor.of(request),
+                awaited);
         return Json.object()
                 .put("acknowledged", switched.acknowledged())
                 .put("index", target)

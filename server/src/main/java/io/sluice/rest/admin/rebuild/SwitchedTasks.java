@@ -11,6 +11,7 @@ import io.sluice.rest.admin.task.TaskFilter;
 import io.sluice.rest.admin.task.TaskSource;
 import io.sluice.rest.admin.task.TaskState;
 import io.sluice.runtime.Deadline;
+import io.sluice.security.User;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -18,6 +19,11 @@ import java.util.concurrent.CompletableFuture;
  * counts on its target getting the source's writes up to then.
  */
 public record SwitchedTasks(TaskSource jobs, IndexResolver resolver) implements TaskSource {
+    @Override
+    public TaskSource seenBy(User sender) {
+        return new SwitchedTasks(jobs.seenBy(sender), resolver);
+    }
+
     /** The records are read again after the catalog, since that forgets a rebuild only once its record says that it has switched. */
     @Override
     public CompletableFuture<Found> find(TaskFilter filter) {

@@ -19,25 +19,32 @@ public record TaskDirectory(ClusterView cluster, List<TaskSource> sources) {
     public CompletableFuture<TaskSource.Found> find(RestRequest request) {
         TaskFilter filter = filterOf(request);
         return fromAll(
+                request,
                 source -> source.find(filter),
                 task -> filter.matches(task) && (task.outcome() == null || filter.number() != null));
     }
 
     CompletableFuture<TaskSource.Found> cancel(RestRequest request) {
         TaskFilter filter = filterOf(request);
-        return fromAll(source -> source.cancel(filter, request.arrival().deadline()), filter::matches);
+        return fromAll(
+                request, source -> source.cancel(filter, request.arrival().deadline()), filter::matches);
     }
 
     CompletableFuture<TaskSource.Found> rethrottle(RestRequest request, double rate) {
         TaskFilter filter = filterOf(request);
         return fromAll(
-                source -> source.rethrottle(filter, rate, request.arrival().deadline()), filter::matches);
+                request,
+                source -> source.rethrottle(filter, rate, request.arrival().deadline()),
+                filter::matches);
     }
 
     private CompletableFuture<TaskSource.Found> fromAll(
-            Function<TaskSource, CompletableFuture<TaskSource.Found>> ask, Predicate<TaskState> shown) {
-        List<CompletableFuture<TaskSource.Found>> parts =
-                sources.stream().map(ask).toList();
+            RestRequest request,
+            Function<TaskSource, CompletableFuture<TaskSource.Found>> ask,
+            Predicate<TaskState> shown) {
+        List<CompletableFuture<TaskSource.Found>> parts = sources.stream()
+                .map(source -> ask.apply(source.seenBy(request.user())))
+                .toList();
         return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> new TaskSource.Found(
                         parts.stream()

@@ -1,11 +1,17 @@
 package io.sluice.rest.admin.task;
 
 import io.sluice.runtime.Deadline;
+import io.sluice.security.User;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** One kind of task, in the whole cluster. Any thread may call it, and no call blocks. */
 public interface TaskSource {
+    /** One that also takes for the sender's own the tasks that it has taken over. */
+    default TaskSource seenBy(User sender) {
+        return this;
+    }
+
     /** The silent nodes may have more. */
     record Found(List<TaskState> tasks, List<String> silentNodes) {}
 
