@@ -6,6 +6,7 @@ import io.sluice.search.column.MatchBatch;
 import java.io.IOException;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a keyword's bucket by its ordinal in the segment, once enough matches have come to pay for the table. */
@@ -21,11 +22,21 @@ final class ByOrdinal implements Reader {
     private final @Nullable Function<@Nullable TallyBucket[], PostponedOrdinals> postponer;
     private @Nullable PostponedOrdinals postponed;
 
+    /** Null if every term needs a bucket, as when its sub-aggregations decide the order. */
+    private final @Nullable Supplier<FileCounts> counter;
+
+    /** It takes over the documents of one tally, once the search has many buckets. */
+    private @Nullable FileCounts counts;
+
+    private @Nullable Tally countsOwner;
+
     ByOrdinal(
             KeywordColumn.Ordinals ordinals,
             Predicate<Object> wanted,
             Aggregations.Filler filler,
-            @Nullable Function<@Nullable TallyBucket[], PostponedOrdinals> postponer) {
+            @Nullable Function<@Nullable TallyBucket[], PostponedOrdinals> postponer,
+            @Nullable Supplier<FileCounts> counter) {
+        this.counter = counter;
         this.postponer = postponer;
         this.ordinals = ordinals;
         this.wanted = wanted;
@@ -35,6 +46,10 @@ final class ByOrdinal implements Reader {
     @Override
     @SuppressWarnings("ReferenceEquality")
     public void collect(int doc, Tally tally) throws IOException {
+        if (counts != null && tally == countsOwner) {
+            counts.count(doc, ordinals);
+            return;
+        }
         matches++;
         if (tableOwner == null && matches > ordinals.size() / ORDINALS_PER_MATCH) {
             tableOwner = tally;
@@ -53,10 +68,19 @@ final class ByOrdinal implements Reader {
                 bucket = ((TermBuckets) tally).bucketIf(wanted, ordinals.term(ordinal));
                 if (bucket == null) continue;
                 if (tally == tableOwner) table[ordinal] = bucket;
+                if (bucket.count == 0) onNewBucket(tally);
             }
             if (later == null) filler.collect(doc, bucket);
             else bucket.count++;
         }
+    }
+
+    private void onNewBucket(Tally tally) {
+        TermBuckets buckets = (TermBuckets) tally;
+        if (counter == null || counts != null || !buckets.workspace.isCrowded()) return;
+        counts = counter.get();
+        countsOwner = tally;
+        buckets.addFrom(counts);
     }
 
     /** A loop of its own, in which the compiler can inline the call. */

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +100,20 @@ record KeywordColumn(@Nullable MappedField field, @Nullable String missing, Scop
             return dictionary != null
                     ? dictionary.term(ordinal, values)
                     : values.lookupOrd(ordinal).utf8ToString();
+        }
+
+        boolean isReal(int ordinal) {
+            return ordinal < realTerms;
+        }
+
+        /** Of a real term. They last until the next call. */
+        BytesRef bytes(int ordinal) throws IOException {
+            return values.lookupOrd(ordinal);
+        }
+
+        /** Negative if no real term is that one. */
+        int find(String term) throws IOException {
+            return (int) values.lookupTerm(new BytesRef(term));
         }
 
         @Override

@@ -6,6 +6,7 @@ import io.sluice.search.column.TermIds;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bucket of additive aggregations as bytes, for a later search of this node. Unlike what is sent to a gatherer, it can be counted
@@ -15,10 +16,32 @@ public final class SavedBuckets {
     private static final int OVERHEAD_BYTES = 64;
 
     /** What a tally writes to. */
-    record Out(Encoder bytes, List<Reference<TermIds>> dictionaries, boolean whole) {
+    static final class Out {
+        private final Encoder bytes = new Encoder();
+        private final List<Reference<TermIds>> dictionaries = new ArrayList<>();
+        private final boolean whole;
+        private boolean isGivenUp;
+
+        private Out(boolean whole) {
+            this.whole = whole;
+        }
+
+        Encoder bytes() {
+            return bytes;
+        }
+
+        boolean whole() {
+            return whole;
+        }
+
         void write(TermIds dictionary) {
             if (!dictionaries.contains(dictionary.weakly)) dictionaries.add(dictionary.weakly);
             bytes.number(dictionaries.indexOf(dictionary.weakly));
+        }
+
+        /** For counts that mean nothing without their segments' files. */
+        void giveUp() {
+            isGivenUp = true;
         }
     }
 
@@ -39,11 +62,11 @@ public final class SavedBuckets {
         this.dictionaries = List.copyOf(out.dictionaries);
     }
 
-    /** With {@code whole}, as for {@link TallyBucket#writeTo}, fewer terms are shown and so fewer are saved. */
-    public static SavedBuckets of(TallyBucket bucket, boolean whole) {
-        Out out = new Out(new Encoder(), new ArrayList<>(), whole);
+    /** With {@code whole}, as for {@link TallyBucket#writeTo}, fewer terms are shown and so fewer are saved. Null if it cannot be saved. */
+    public static @Nullable SavedBuckets of(TallyBucket bucket, boolean whole) {
+        Out out = new Out(whole);
         bucket.save(out);
-        return new SavedBuckets(bucket.count, out);
+        return out.isGivenUp ? null : new SavedBuckets(bucket.count, out);
     }
 
     /** Fills a new bucket of equal aggregations. Returns false if its terms are no longer known. */

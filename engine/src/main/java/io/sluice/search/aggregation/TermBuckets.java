@@ -4,6 +4,8 @@ import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.column.TermIds;
 import io.sluice.search.syntax.Scalars;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The buckets of a {@code terms} aggregation. Keywords are counted by their ids where they can be, and
- * only those that may be shown get a bucket in the end. Until then a term's documents are the sum of both counts.
+ * only those that may be shown get a bucket in the end. Until then a term's documents are the sum of its bucket, its id's count and any
+ * {@link FileCounts}.
  */
 class TermBuckets {
     /** So many terms are decoded at once, before the workspace hears of them. */
@@ -33,6 +36,7 @@ class TermBuckets {
 
     final List<Postponed> postponed = new ArrayList<>(0);
     private final Aggregations children;
+    private final List<FileCounts> fromFiles = new ArrayList<>(0);
     private @Nullable Ids ids;
     private @Nullable Restored restored;
 
@@ -70,8 +74,15 @@ class TermBuckets {
         return ids.counts();
     }
 
-    /** Without sub-aggregations only. */
-    final void addAll(TermBuckets other, int sign) {
+    final void addFrom(FileCounts counts) {
+        fromFiles.add(counts);
+        if (counts.hasChildren()) postponed.add(counts);
+    }
+
+    /** Without sub-aggregations only. False if the others cannot be taken out. */
+    final boolean addAll(TermBuckets other, int sign) {
+        if (sign < 0 && !other.fromFiles.isEmpty()) return false;
+        fromFiles.addAll(other.fromFiles);
         other.buckets.forEach((key, theirs) -> bucket(key).count += sign * theirs.count);
         Ids more = other.ids;
         if (more != null)
@@ -81,6 +92,7 @@ class TermBuckets {
                             more.wanted(),
                             more.counts().documents())
                     .add(more.counts(), sign);
+        return true;
     }
 
     /**
@@ -90,10 +102,38 @@ class TermBuckets {
      */
     final long settle(int size, boolean lowerKeyWins) {
         Restored common = corrected();
-        if (common == null) return settleIds(size, lowerKeyWins);
+        if (common == null) return settleFiles(size, lowerKeyWins) + settleIds(size, lowerKeyWins);
         restored = null;
         countsFor(common.dictionary, null, _ -> true, 0).add(common.terms.entries());
         return common.terms.rest() + settleIds(size, lowerKeyWins);
+    }
+
+    /** A term that files have counted takes its id's count along, so that it wins or loses with all its documents. */
+    private long settleFiles(int size, boolean lowerKeyWins) {
+        if (fromFiles.isEmpty()) return 0;
+        Predicate<Object> wanted = fromFiles.getFirst().wanted;
+        String missing = fromFiles.getFirst().column.missing();
+        TallyBucket ofMissing = missing == null ? null : bucketIf(wanted, missing);
+        if (ofMissing != null)
+            ofMissing.count += fromFiles.stream().mapToLong(FileCounts::lacking).sum();
+        Contenders top = new Contenders(size, lowerKeyWins, workspace, (term, count) -> {
+            TallyBucket bucket = bucketIf(wanted, term);
+            if (bucket != null) bucket.count += count;
+        });
+        try {
+            FileCounts.merge(fromFiles, (bytes, counted) -> {
+                String term = bytes.utf8ToString();
+                long count = counted
+                        + (ids == null ? 0 : ids.counts().take(ids.dictionary().find(term)));
+                TallyBucket bucket = buckets.get(term);
+                if (bucket != null) bucket.count += count;
+                else top.offer(term, count);
+            });
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        fromFiles.clear();
+        return top.finish();
     }
 
     private long settleIds(int size, boolean lowerKeyWins) {
@@ -139,6 +179,10 @@ class TermBuckets {
      * @param everyTermCounts whether the aggregation leaves none out
      */
     final void save(SavedBuckets.Out out, int shown, boolean everyTermCounts) {
+        if (!fromFiles.isEmpty()) {
+            out.giveUp();
+            return;
+        }
         Restored common = corrected();
         if (ids != null && (ids.missing() != null || !everyTermCounts)) settleIds(Integer.MAX_VALUE, false);
         if (ids != null) {
@@ -174,6 +218,7 @@ class TermBuckets {
 
     /** Whether it knows the so many terms with the most documents. */
     final boolean hasTheFirst(int shown) {
+        if (restored != null && !fromFiles.isEmpty()) return false;
         Restored common = corrected();
         return common == null || common.terms.hasTheFirst(shown);
     }

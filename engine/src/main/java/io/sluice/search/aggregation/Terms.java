@@ -91,7 +91,7 @@ final class Terms implements Aggregation {
         if (!(column instanceof KeywordColumn keywords))
             return segment -> byKey(column.open(segment), wanted, bound.open(segment));
         if (order.usesChildren())
-            return segment -> new ByOrdinal(keywords.open(segment), wanted, bound.open(segment), null);
+            return segment -> new ByOrdinal(keywords.open(segment), wanted, bound.open(segment), null, null);
         // Every shard's postponed documents wait for the best terms, and there may be no room for all their bindings.
         Aggregations.Bound later = children.isEmpty() || scope.workspace().tryHoldBeside(children.bindingBytes())
                 ? bound
@@ -114,7 +114,8 @@ final class Terms implements Aggregation {
                 ordinals,
                 wanted,
                 bound.open(segment),
-                mostAreDropped ? table -> new PostponedOrdinals(keywords, later, segment, table, scope) : null);
+                mostAreDropped ? table -> new PostponedOrdinals(keywords, later, segment, table, scope) : null,
+ () -> new FileCounts(keywords, wanted, children.isEmpty() ? null : later, segment, ordinals.size(), scope));
     }
 
     /** It opens the segment's file only if the field is not in memory. */
@@ -223,8 +224,7 @@ final class Terms implements Aggregation {
 
         @Override
         public boolean add(Tally other, int sign) {
-            addAll((TermBuckets) other, sign);
-            return true;
+            return addAll((TermBuckets) other, sign);
         }
 
         @Override

@@ -17,6 +17,7 @@ public final class Workspace {
 
     private static final int HOLD_STEP_BYTES = 64 << 10;
     private static final int MAX_BYTES_BESIDE = 32 << 20;
+    private static final int CROWDED_BYTES = 2 << 20;
 
     private final long limitBytes;
     private final LongConsumer hold;
@@ -27,6 +28,7 @@ public final class Workspace {
     private long heldBytes;
     private long partsBytes;
     private long besideBytes;
+    private long unheldBytes;
 
     /** One that no budget counts. */
     public Workspace(long limitBytes) {
@@ -104,6 +106,19 @@ public final class Workspace {
         hold.accept(bytes);
         besideBytes += bytes;
         return true;
+    }
+
+    /** For memory that only counting from the files needs. It may get a 429, but not the 400 that a warm node would not give. */
+    synchronized void holdBeside(long bytes) {
+        unheldBytes += bytes;
+        if (unheldBytes < HOLD_STEP_BYTES) return;
+        hold.accept(unheldBytes);
+        unheldBytes = 0;
+    }
+
+    /** Whether it has so many buckets that further terms should do without one for as long as they can. */
+    boolean isCrowded() {
+        return whole != null ? whole.isCrowded() : usedBytes() > Thresholds.size(CROWDED_BYTES, 4 << 10);
     }
 
     private void holdWhatIsUsed() {

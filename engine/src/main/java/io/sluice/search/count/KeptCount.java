@@ -126,9 +126,9 @@ public record KeptCount(Coverage coverage, String text, boolean global, Signatur
             TallyBucket bucket,
             boolean whole) {
         Signature meaning = meaningOf(shards);
-        if (meaning != null)
-            question.keep(
-                    new KeptCount(coverage, aggregations.text(), global, meaning, SavedBuckets.of(bucket, whole)));
+        if (meaning == null) return;
+        SavedBuckets saved = SavedBuckets.of(bucket, whole);
+        if (saved != null) question.keep(new KeptCount(coverage, aggregations.text(), global, meaning, saved));
     }
 
     @Override

@@ -1,0 +1,161 @@
+package io.sluice.search.aggregation;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.Predicate;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
+import org.apache.lucene.internal.hppc.IntObjectHashMap;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.BitSetIterator;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts one segment's keywords by their ordinals in its file, for a search that meets too many to give each a bucket. It is what {@link
+ * IdCounts} is for packed columns, so a facet does not fail only because its columns are not packed yet. Each segment has its terms in
+ * order, so the counts of several are added up by merging them.
+ */
+final class FileCounts implements Postponed {
+    private static final int STEPS_BETWEEN_CHECKS = 4_096;
+    private static final int BYTES_PER_HASHED = 24;
+
+    interface Visitor {
+        /** The bytes last only until it returns. */
+        void accept(BytesRef term, long count);
+    }
+
+    final KeywordColumn column;
+    final Predicate<Object> wanted;
+    private final LeafReaderContext segment;
+    private final Scope scope;
+    private final int terms;
+    private IntIntHashMap few = new IntIntHashMap();
+    private int[] all = {};
+
+    /** Null if there are none. They have yet to see the documents. */
+    private final Aggregations.@Nullable Bound children;
+
+    private final FixedBitSet docs;
+
+    FileCounts(
+            KeywordColumn column,
+            Predicate<Object> wanted,
+            Aggregations.@Nullable Bound children,
+            LeafReaderContext segment,
+            int terms,
+            Scope scope) {
+        this.column = column;
+        this.wanted = wanted;
+        this.children = children;
+        this.segment = segment;
+        this.terms = terms;
+        this.scope = scope;
+        int noted = children == null ? 0 : segment.reader().maxDoc();
+        scope.workspace().holdBeside(noted / Byte.SIZE);
+        this.docs = new FixedBitSet(noted);
+    }
+
+    boolean hasChildren() {
+        return children != null;
+    }
+
+    void count(int doc, KeywordColumn.Ordinals ordinals) throws IOException {
+        if (children != null) docs.set(doc);
+        for (int left = ordinals.advance(doc); left > 0; left--) {
+            if (all.length > 0) all[ordinals.next()]++;
+            else if (few.addTo(ordinals.next(), 1) == 1) onNewTerm();
+        }
+    }
+
+    private void onNewTerm() {
+        scope.workspace().holdBeside(BYTES_PER_HASHED);
+        if ((long) BYTES_PER_HASHED * few.size() < (long) Integer.BYTES * terms) return;
+        // The array takes the place of the table, which has grown as large.
+        all = new int[terms];
+        for (IntIntHashMap.IntIntCursor entry : few) all[entry.key] = entry.value;
+        few = new IntIntHashMap();
+    }
+
+    private int countOf(int ordinal) {
+        return all.length > 0 ? all[ordinal] : few.get(ordinal);
+    }
+
+    /** The documents without a term, which count for the {@code missing} one. */
+    int lacking() {
+        return column.missing() == null ? 0 : countOf(terms - 1);
+    }
+
+    /** Passes each term that any of them has counted, in order, with the sum of their counts. */
+    static void merge(List<FileCounts> segments, Visitor visitor) throws IOException {
+        PriorityQueue<Cursor> cursors = new PriorityQueue<>(Comparator.comparing(cursor -> cursor.term));
+        for (FileCounts counts : segments) {
+            Cursor cursor = counts.new Cursor();
+            if (cursor.next()) cursors.add(cursor);
+        }
+        BytesRefBuilder term = new BytesRefBuilder();
+        for (int seen = 0; !cursors.isEmpty(); seen++) {
+            if (seen % STEPS_BETWEEN_CHECKS == 0)
+                segments.getFirst().scope.checkCancelled().run();
+            term.copyBytes(cursors.element().term);
+            long count = 0;
+            while (!cursors.isEmpty() && cursors.element().term.bytesEquals(term.get())) {
+                Cursor cursor = cursors.remove();
+                count += cursor.count;
+                if (cursor.next()) cursors.add(cursor);
+            }
+            visitor.accept(term.get(), count);
+        }
+    }
+
+    private final class Cursor {
+        private final KeywordColumn.Ordinals ordinals = column.open(segment);
+        private final int[] hashed = few.keys().toArray();
+        private int place;
+        BytesRef term = new BytesRef();
+        int count;
+
+        Cursor() throws IOException {
+            Arrays.sort(hashed);
+        }
+
+        boolean next() throws IOException {
+            while (place < Math.max(all.length, hashed.length)) {
+                int ordinal = all.length > 0 ? place++ : hashed[place++];
+                count = countOf(ordinal);
+                if (count == 0 || !ordinals.isReal(ordinal)) continue;
+                term = ordinals.bytes(ordinal);
+                return true;
+            }
+            return false;
+        }
+    }
+
+    @Override
+    public void replay(List<Map.Entry<Object, TallyBucket>> kept) throws IOException {
+        if (children == null) return;
+        KeywordColumn.Ordinals ordinals = column.open(segment);
+        IntObjectHashMap<TallyBucket> byOrdinal = new IntObjectHashMap<>();
+        for (Map.Entry<Object, TallyBucket> entry : kept) {
+            if (!(entry.getKey() instanceof String term)) continue;
+            int ordinal = ordinals.find(term);
+            if (ordinal >= 0) byOrdinal.put(ordinal, entry.getValue());
+            if (term.equals(column.missing())) byOrdinal.put(terms - 1, entry.getValue());
+        }
+        Aggregations.Filler filler = children.open(segment);
+        DocIdSetIterator each = new BitSetIterator(docs, 0);
+        for (int seen = 0; each.nextDoc() != DocIdSetIterator.NO_MORE_DOCS; seen++) {
+            if (seen % STEPS_BETWEEN_CHECKS == 0) scope.checkCancelled().run();
+            for (int left = ordinals.advance(each.docID()); left > 0; left--) {
+                TallyBucket bucket = byOrdinal.get(ordinals.next());
+                if (bucket != null) filler.collectChildren(each.docID(), bucket);
+            }
+        }
+    }
+}
