@@ -11,7 +11,7 @@ import org.apache.lucene.index.LeafReaderContext;
 
 /**
  * Chooses the clauses that lead a condition in one segment. The rarest required one does. If that is a choice of several, each of
- * them leads by itself, and takes all other clauses along, so that it can use what is noted beside its own postings.
+ * them leads by itself, and takes all other clauses along, so that it can use what is noted beside its own postings, unless that would open too much.
  */
 final class Leads {
     /** Finding a term's notes costs about as much as sifting so many documents. */
@@ -26,6 +26,9 @@ final class Leads {
     /** No window is worth making for so few. */
     private static final int FEW_DOCS = 256;
 
+    /** Of postings, in the further copies of clauses. They take up to 6 KB each, and so far less than one query's own may. */
+    private static final int MOST_LISTS_OPENED_AGAIN = 2_048;
+
     /** What stands around a clause. */
     record Others(List<Condition> required, List<Condition> excluded, List<MatchHint> hints) {
         private static final Others NONE = new Others(List.of(), List.of(), List.of());
@@ -39,6 +42,8 @@ final class Leads {
 
     /** They are opened only if some other has notes. */
     private final List<Condition> unnoted = new ArrayList<>();
+
+    private long listsLeft = MOST_LISTS_OPENED_AGAIN;
 
     private Leads(LeafReaderContext segment) {
         this.segment = segment;
@@ -115,13 +120,30 @@ final class Leads {
     }
 
     private void addEach(Condition.Any any, Others others) throws IOException {
+        List<Condition> large = new ArrayList<>();
         List<Condition> small = new ArrayList<>();
         for (Condition member : any.members()) {
             long postings = MatchList.bound(member, segment);
-            if (postings >= leastNoted) add(member, others);
+            if (postings >= leastNoted) large.add(member);
             else if (postings > 0) small.add(member);
         }
+        if (!mayOpenAgain(others, large.size() - (small.isEmpty() ? 1 : 0))) {
+            addUnnoted(any, others);
+            return;
+        }
+        for (Condition member : large) add(member, others);
         if (!small.isEmpty()) addUnnoted(new Condition.Any(small), others);
+    }
+
+    /** All leads are open at once, each with its own copy of the other clauses, and a request has claimed only one. */
+    private boolean mayOpenAgain(Others others, int times) {
+        if (times <= 0) return true;
+        long allowed = listsLeft / times;
+        long lists = OpeningCost.listsOf(others.required, maxDoc, allowed)
+                + OpeningCost.listsOf(others.excluded, maxDoc, allowed);
+        if (lists > allowed) return false;
+        listsLeft -= lists * times;
+        return true;
     }
 
     private void addUnnoted(Condition clause, Others others) {

@@ -5,6 +5,10 @@ import io.sluice.query.clause.CombinedWordQuery;
 import io.sluice.query.clause.FilterClause;
 import io.sluice.query.clause.FurtherReading;
 import io.sluice.query.clause.Spellings;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
@@ -14,10 +18,13 @@ import org.apache.lucene.search.IndexOrDocValuesQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.PointInSetQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.SynonymQuery;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.util.automaton.ByteRunAutomaton;
 
 /**
  * Tells the clauses that are cheap to open from those, such as wildcards, that find all their matches in a segment before they
@@ -26,6 +33,9 @@ import org.apache.lucene.search.TermQuery;
 public final class OpeningCost {
     /** Lucene opens the terms of a set up to this size one by one. For a larger one it lists all their documents first. */
     static final int MAX_TERMS_OF_A_SET = 16;
+
+    /** With positions. */
+    private static final int BYTES_FOR_A_LIST = 6 << 10;
 
     private OpeningCost() {}
 
@@ -59,6 +69,50 @@ public final class OpeningCost {
             case Condition.Other other -> isLow(other.weight().getQuery());
             default -> true;
         };
+    }
+
+    /** The memory that opening them takes, as a number of lists of postings. It may stop counting once that is above the most. */
+    static long listsOf(List<Condition> conditions, int maxDoc, long most) {
+        long lists = 0;
+        for (int i = 0; i < conditions.size() && lists <= most; i++) {
+            long left = most - lists;
+            lists += switch (conditions.get(i)) {
+                case Condition.All all -> listsOf(all.required(), maxDoc, left) + listsOf(all.excluded(), maxDoc, left);
+                case Condition.Any any -> listsOf(any.members(), maxDoc, left);
+                case Condition.HasChild nested -> listsOf(List.of(nested.child()), maxDoc, left);
+                case Condition.Hinted hinted -> listsOf(List.of(hinted.condition()), maxDoc, left);
+                case Condition.Other other -> listsOf(other.weight().getQuery(), maxDoc);
+                default -> 1;
+            };
+        }
+        return lists;
+    }
+
+    private static long listsOf(Query query, int maxDoc) {
+        long ofASet = MAX_TERMS_OF_A_SET + maxDoc / Byte.SIZE / BYTES_FOR_A_LIST;
+        long[] lists = {0};
+        query.visit(new QueryVisitor() {
+            @Override
+            public void consumeTerms(Query leaf, Term... terms) {
+                lists[0] += terms.length;
+            }
+
+            @Override
+            public void consumeTermsMatching(Query leaf, String field, Supplier<ByteRunAutomaton> automaton) {
+                lists[0] += ofASet;
+            }
+
+            @Override
+            public void visitLeaf(Query leaf) {
+                lists[0] += leaf instanceof PointInSetQuery ? ofASet : 1;
+            }
+
+            @Override
+            public QueryVisitor getSubVisitor(Occur occur, Query parent) {
+                return this;
+            }
+        });
+        return Math.max(1, lists[0]);
     }
 
     /** Whether it has a prefix or a long list of terms, which is cheap to open only as a condition. */
