@@ -29,6 +29,7 @@ import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.util.RamUsageEstimator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a {@code more_like_this} query, whose liked documents have been replaced by their sources. */
@@ -108,6 +109,7 @@ final class LikenessParser {
                             .getOrDefault(names.getFirst(), Map.of())
                             .keySet());
         for (int i = Math.min(counts.size(), rules.maxTerms()); i > 0; i--) scope.countClause();
+        RequestWork.claim(RamUsageEstimator.sizeOfMap(counts));
         return new LikenessQuery.Bag(names, counts);
     }
 

@@ -11,6 +11,7 @@ import io.sluice.query.clause.FilterClause;
 import io.sluice.query.clause.Queries;
 import io.sluice.query.knn.KnnParser;
 import io.sluice.query.limit.Automatons;
+import io.sluice.query.limit.QueryMemory;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.query.limit.RequestWork;
 import io.sluice.query.ltr.RankerParser;
@@ -61,22 +62,34 @@ public final class QueryCompiler {
 
     /** The same, given the index's name and aliases. Without them a query on {@code _index} is refused. */
     public static CompiledQuery compile(Schema schema, List<String> indexNames, JsonNode query, long nowMillis) {
-        return compile(schema, indexNames, query, nowMillis, false);
+        return compile(schema, indexNames, query, nowMillis, new QueryMemory());
+    }
+
+    /** The same for a request that compiles several queries, or one for several indices. */
+    public static CompiledQuery compile(
+            Schema schema, List<String> indexNames, JsonNode query, long nowMillis, QueryMemory memory) {
+        return compile(schema, indexNames, query, nowMillis, memory, false);
     }
 
     private static CompiledQuery compile(
-            Schema schema, List<String> indexNames, JsonNode query, long nowMillis, boolean compact) {
-        var scope = new QueryScope(schema, indexNames, nowMillis, compact);
+            Schema schema,
+            List<String> indexNames,
+            JsonNode query,
+            long nowMillis,
+            QueryMemory memory,
+            boolean compact) {
+        var scope = new QueryScope(schema, indexNames, nowMillis, compact, memory);
         var compiler = new QueryCompiler(scope);
         try {
             Query compiled = Queries.requireFiniteBoosts(
                     scope.meter().sharingTime(() -> Automatons.sharingEffort(() -> compiler.query(query))));
+            memory.onCompiled(compiled, scope.lists());
             if (scope.phrases().mostBytes() > 0)
                 RequestWork.claim(scope.phrases().bytesFor(compiled));
             return new CompiledQuery(
                     compiled, scope.usedNow(), scope.phrases().mostBytes(), scope.lists(), compiler.named);
         } catch (IndexSearcher.TooManyClauses e) {
-            if (scope.hasSpelledOut()) return compile(schema, indexNames, query, nowMillis, true);
+            if (scope.hasSpelledOut()) return compile(schema, indexNames, query, nowMillis, memory, true);
             throw new SluiceException(
                     400, "too_many_clauses", "a query may have at most " + e.getMaxClauseCount() + " clauses");
         } catch (BadDateException e) {

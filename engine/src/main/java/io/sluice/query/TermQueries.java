@@ -10,6 +10,7 @@ import io.sluice.mapping.field.MappedTerms;
 import io.sluice.mapping.field.OptionalLimit;
 import io.sluice.query.clause.Queries;
 import io.sluice.query.clause.TermListQuery;
+import io.sluice.query.limit.QueryMemory;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.query.pattern.Fuzziness;
 import io.sluice.query.pattern.Patterns;
@@ -31,6 +32,7 @@ record TermQueries(QueryScope scope) {
     Query term(String name, JsonOptions options) {
         String value = options.requireText("value");
         boolean ignoreCase = options.flag("case_insensitive", false);
+        QueryMemory.onValues(List.of(value));
         return on(
                 name,
                 field -> ignoreCase && !field.type().equals("boolean")
@@ -48,11 +50,11 @@ record TermQueries(QueryScope scope) {
         if (!body.get(name).isArray())
             throw options.error(
                     "needs an array of values. Only a search may have a lookup in its place, with [index], [id] and [path]");
-        return anyOf(name, options.texts(name));
+        return anyOf(name, body.get(name), options.texts(name));
     }
 
     Query ids(JsonOptions options) {
-        return anyOf("_id", options.texts("values"));
+        return anyOf("_id", options.get("values"), options.texts("values"));
     }
 
     Query range(String name, JsonOptions options) {
@@ -125,14 +127,24 @@ record TermQueries(QueryScope scope) {
         return UnlistedExistsQuery.ifNeeded(scope.schema(), field);
     }
 
-    private Query anyOf(String name, List<String> values) {
+    private Query anyOf(String name, @Nullable JsonNode source, List<String> values) {
         int limit = scope.schema().rules().maxTerms();
         if (values.size() > limit) {
             throw SluiceException.illegalArgument("The number of terms [" + values.size()
                     + "] used in the Terms Query request has exceeded the allowed maximum of [" + limit
                     + "]. This maximum can be set by changing the [index.max_terms_count] index level setting.");
         }
+        if (source != null && values.size() >= QueryMemory.LEAST_SHARED_VALUES)
+            return on(name, field -> scope.memory().ofList(source, readingOf(field), () -> anyOf(field, values)));
+        QueryMemory.onValues(values);
         return on(name, field -> values.isEmpty() ? MatchNoDocsQuery.INSTANCE : anyOf(field, values));
+    }
+
+    /** A field that takes its terms as they are given makes the same of a list in every index. */
+    private static @Nullable Object readingOf(MappedField field) {
+        return field instanceof MappedTerms text && text.indexed() && text.normalizer() == null
+                ? List.of(field.name(), field.type())
+                : null;
     }
 
     private Query anyOf(MappedField field, List<String> values) {

@@ -67,7 +67,8 @@ final class ColdFacetsTest {
     void theCommonestTermsAreFoundWithOrWithoutColumns(String disabled, String keys, boolean withSums) {
         Comparator<String> byKey = keys.equals("asc") ? Comparator.naturalOrder() : Comparator.reverseOrder();
         List<String> top = PRICES.keySet().stream()
-                .sorted(Comparator.comparingLong((String tag) -> -PRICES.get(tag).getCount())
+                .sorted(Comparator.comparingLong(
+                                (String tag) -> -PRICES.get(tag).getCount())
                         .thenComparing(byKey))
                 .limit(25)
                 .toList();
@@ -81,7 +82,8 @@ final class ColdFacetsTest {
 
         // Later ones may find kept counts, or the columns of only some segments.
         for (int round = 0; round < 3; round++) {
-            JsonNode facet = rig.node("p").search("preference=_only_local", body).at("/aggregations/top");
+            JsonNode facet =
+                    rig.node("p").search("preference=_only_local", body).at("/aggregations/top");
             List<String> shown = new ArrayList<>();
             long documents = facet.path("sum_other_doc_count").asLong();
             for (JsonNode bucket : facet.path("buckets")) {

@@ -5,6 +5,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.field.MappedVector;
 import io.sluice.query.limit.QueryScope;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.vector.Space;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -52,6 +53,7 @@ public final class KnnParser {
         if (field.space() != Space.INNERPRODUCT && (reach.maxDistance() < 0 || reach.minScore() > 1))
             throw QueryScope.failure("in the space [" + field.space() + "] of [" + name
                     + "], no distance is below 0 and no score above 1");
+        RequestWork.claim((long) Float.BYTES * vector.size());
         String own = scope.schema().levelOf(name);
         Supplier<Query> nearest = () -> new KnnQuery(
                 field,

@@ -48,11 +48,13 @@ public final class QueryScope {
     private final PhraseMemory phrases = new PhraseMemory();
 
     private final IdentityHashMap<Query, Supplier<List<String>>> declaredFields = new IdentityHashMap<>(0);
+    private final QueryMemory memory;
     private final boolean compact;
     private boolean spelledOut;
 
     /** @param compact see {@link #maySpellOut} */
-    public QueryScope(Schema schema, List<String> indexNames, long nowMillis, boolean compact) {
+    public QueryScope(Schema schema, List<String> indexNames, long nowMillis, boolean compact, QueryMemory memory) {
+        this.memory = memory;
         this.compact = compact;
         this.schema = schema;
         this.indexNames = indexNames;
@@ -195,6 +197,11 @@ public final class QueryScope {
     /** About how many lists of documents the query reads at once, apart from those of long phrases. */
     public int lists() {
         return clauses + fuzzyWords + furtherClauses + phrases.freeTerms();
+    }
+
+    /** That of the whole request. */
+    public QueryMemory memory() {
+        return memory;
     }
 
     public PhraseMemory phrases() {

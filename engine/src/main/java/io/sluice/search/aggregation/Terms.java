@@ -115,7 +115,8 @@ final class Terms implements Aggregation {
                 wanted,
                 bound.open(segment),
                 mostAreDropped ? table -> new PostponedOrdinals(keywords, later, segment, table, scope) : null,
- () -> new FileCounts(keywords, wanted, children.isEmpty() ? null : later, segment, ordinals.size(), scope));
+                () -> new FileCounts(
+                        keywords, wanted, children.isEmpty() ? null : later, segment, ordinals.size(), scope));
     }
 
     /** It opens the segment's file only if the field is not in memory. */

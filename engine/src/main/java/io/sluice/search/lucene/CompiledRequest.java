@@ -10,6 +10,7 @@ import io.sluice.query.QueryCompiler;
 import io.sluice.query.clause.FilterClause;
 import io.sluice.query.clause.Queries;
 import io.sluice.query.knn.KnnCandidates;
+import io.sluice.query.limit.QueryMemory;
 import io.sluice.query.ltr.Ranker;
 import io.sluice.query.ltr.RankerQuery;
 import io.sluice.search.message.IndexRef;
@@ -74,6 +75,7 @@ final class CompiledRequest {
     final List<CompiledRequest> candidates = new ArrayList<>(0);
 
     private final long nowMillis;
+    private final QueryMemory memory;
 
     /** Some queries are compiled later, and on a thread that helps. */
     private final Map<Long, Ranker> rankers;
@@ -82,7 +84,8 @@ final class CompiledRequest {
 
     private volatile boolean usesClock;
 
-    CompiledRequest(SearchRequest request, IndexRef index, Schema schema, long nowMillis) {
+    CompiledRequest(SearchRequest request, IndexRef index, Schema schema, long nowMillis, QueryMemory memory) {
+        this.memory = memory;
         this.request = request.beforeRescoring();
         this.rankers = Ranker.loaded();
         this.index = index;
@@ -114,7 +117,7 @@ final class CompiledRequest {
         InnerHits inner = new InnerHits(hitQuery.whole, this);
         this.innerHits = inner.isEmpty() ? null : inner;
         for (SearchRequest each : request.candidateSearches())
-            candidates.add(new CompiledRequest(each, index, schema, nowMillis));
+            candidates.add(new CompiledRequest(each, index, schema, nowMillis, memory));
     }
 
     /** For the hits of a search's buckets. The request says only how to sort and show them. That of inner hits also has their query. */
@@ -126,6 +129,7 @@ final class CompiledRequest {
                 && search.request.totalRescore() == null;
         this.request = rescored ? request.refinedAs(search.request).beforeRescoring() : request;
         this.index = search.index;
+        this.memory = search.memory;
         this.rankers = search.rankers;
         this.schema = search.schema;
         this.nowMillis = search.nowMillis;
@@ -193,7 +197,7 @@ final class CompiledRequest {
                 () -> Ranker.among(
                         rankers,
                         () -> QueryCompiler.compile(
-                                schema, request.refinements().namesOf(index.name()), json, nowMillis)));
+                                schema, request.refinements().namesOf(index.name()), json, nowMillis, memory)));
         if (compiled.usesNow()) usesClock = true;
         return compiled;
     }

@@ -9,6 +9,7 @@ import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.query.limit.OpenClauses;
 import io.sluice.query.limit.PhraseMemory;
+import io.sluice.query.limit.QueryMemory;
 import io.sluice.query.nested.AnyLevel;
 import io.sluice.search.aggregation.Aggregations;
 import io.sluice.search.aggregation.Scope;
@@ -241,6 +242,7 @@ public final class LuceneSearch {
         private final Map<Integer, Part> byRank = new LinkedHashMap<>();
         private final List<ShardScanner> scanners = new ArrayList<>();
         private final List<CompiledRequest> requests = new ArrayList<>();
+        private final QueryMemory queryMemory = new QueryMemory();
         private final Recall recall;
 
         /** They are claimed only once. Each helper would open them for itself, and each waiting shard keep its own. */
@@ -275,7 +277,7 @@ public final class LuceneSearch {
 
         private CompiledRequest compile(OpenShard shard, int shards) {
             Schema schema = request.contents().hiddenSource() ? shard.schema().hidingNothing() : shard.schema();
-            return new CompiledRequest(request.offeredBy(shards), shard.index(), schema, task.nowMillis());
+            return new CompiledRequest(request.offeredBy(shards), shard.index(), schema, task.nowMillis(), queryMemory);
         }
 
         /** @param facets the bucket of the aggregations, if there are any */

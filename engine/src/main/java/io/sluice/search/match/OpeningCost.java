@@ -89,7 +89,7 @@ public final class OpeningCost {
     }
 
     private static long listsOf(Query query, int maxDoc) {
-        long ofASet = MAX_TERMS_OF_A_SET + maxDoc / Byte.SIZE / BYTES_FOR_A_LIST;
+        int ofASet = MAX_TERMS_OF_A_SET + maxDoc / Byte.SIZE / BYTES_FOR_A_LIST;
         long[] lists = {0};
         query.visit(new QueryVisitor() {
             @Override
