@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import io.sluice.error.SluiceException;
 import io.sluice.load.Passes;
 import io.sluice.memory.Account;
 import io.sluice.memory.MemoryLedger;
@@ -21,10 +22,13 @@ final class PrimaryMemory {
     /** What Lucene buffers for plain text in which no word repeats. */
     static final int MOST_BYTES_FOR_A_CHARACTER = 14;
 
+    private static final int SMALL_BATCH = 16;
+
     private static final Logger LOG = LoggerFactory.getLogger(PrimaryMemory.class);
 
     private final Account unflushed;
     private final Account amended;
+    private final Account receipts;
     private final ReplayRoom replayRoom = new ReplayRoom(this);
     private final Set<ShardDocuments> open = ConcurrentHashMap.newKeySet();
 
@@ -34,6 +38,22 @@ final class PrimaryMemory {
     PrimaryMemory(MemoryLedger ledger) {
         unflushed = ledger.account("writes.unflushed", ledger.heapBytes() / 8);
         amended = ledger.account("writes.amendments", ledger.heapBytes() / 16);
+        receipts = ledger.account("writes.receipts", ledger.heapBytes() / 8);
+    }
+
+    /** See {@link BatchOutcomes#heapBytes}. */
+    void countReceipts(long moreBytes) {
+        if (moreBytes != 0) receipts.force(moreBytes);
+    }
+
+    /** Throws a 429 while receipts fill their account, which they leave within about a minute. Large batches are refused first. */
+    void requireRoomForReceipt(int operations) {
+        long room = receipts.roomBytes();
+        if (receipts.usedBytes() < (operations > SMALL_BATCH ? room / 4 * 3 : room)) return;
+        receipts.countRefusal();
+        throw SluiceException.rejected(
+                "out of memory for the outcomes of the last minute's writes, of which failed ones take most."
+                        + " This write was not applied; send it again shortly");
     }
 
     /** Brings the accounts up to date. Refreshes and merges free memory without telling, so call it now and then. */

@@ -66,6 +66,7 @@ final class PrimaryShard implements Primary {
     private final ReplayDisk replayDisk;
     private final WriteLoadDetector writeLoad = new WriteLoadDetector();
     private final WriteTimes writeTimes;
+    private long countedReceiptBytes;
     private final HeldChoices choices;
     private final SwitchHold hold;
     private final ShardCounts counts = new ShardCounts();
@@ -238,6 +239,8 @@ final class PrimaryShard implements Primary {
             return Turn.answered(new ShardReply.Unknown("the batch came after its receipt was dropped"));
         }
         try {
+            if (step == null && copy == null)
+                host.memory().requireRoomForReceipt(request.operations().size());
             // A delete makes no segment.
             if (!request.operations().stream().allMatch(operation -> operation.action() instanceof Operation.Delete))
                 writer.requireRoomForSegments(host.mappings().width());
@@ -440,6 +443,7 @@ final class PrimaryShard implements Primary {
             LogRecord record = new LogRecord(
                     ledger.lastRecord() + 1, definition, request.stamp(), receipt, batch.written(), tally);
             ledger.record(record, now());
+            countReceipts();
             dirty = true;
             CompletableFuture<Void> stored = link.append(record.toBytes(), ledger.maxSeqNo());
             if (tail != null) tail.add(batch.written(), stored);
@@ -481,6 +485,7 @@ final class PrimaryShard implements Primary {
             ledger.markers().holdFor(isReplaced ? OriginalsMet.KEEP_MILLIS : 0);
             if (catalog != null && catalog.rebuildInto(index.uuid()) == null) ledger.forgetCopies();
             if (ledger.expire(now(), index.keepDeletes().toMillis())) dirty = true;
+            countReceipts();
             // A quiet shard too must say when it is done with older mappings, or cleanup would have to keep them all.
             if (index.mappingVersion() > ledger.mappingVersion()) dirty = true;
             ledger.usedMapping(index.mappingVersion());
@@ -556,6 +561,7 @@ final class PrimaryShard implements Primary {
             if (torn) throw new IOException("the index holds part of a batch that is not in the log");
             dirty = false;
             byte[] writerState = ledger.writerState(now());
+            countReceipts();
             long lastSeqNo = ledger.maxSeqNo();
             writeTimes.onCaptured(lastSeqNo);
             replayDisk.keepUntilServed(lastSeqNo);
@@ -574,6 +580,13 @@ final class PrimaryShard implements Primary {
         writeTimes.onPublishing(now());
     }
 
+    /** Call it with the lock. */
+    private void countReceipts() {
+        long bytes = state == State.STOPPED ? 0 : ledger.receipts().heapBytes();
+        host.memory().countReceipts(bytes - countedReceiptBytes);
+        countedReceiptBytes = bytes;
+    }
+
     private void unlockIfHeld() {
         if (lock.isHeldByCurrentThread()) lock.unlock();
     }
@@ -585,6 +598,7 @@ final class PrimaryShard implements Primary {
             synchronized (this) {
                 state = State.STOPPED;
             }
+            countReceipts();
         } finally {
             lock.unlock();
         }

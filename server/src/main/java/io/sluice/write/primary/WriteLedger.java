@@ -94,9 +94,9 @@ final class WriteLedger {
 
     /** Returns whether the change is worth a checkpoint. */
     boolean expire(long nowMillis, long keepMarkersMillis) throws IOException {
-        receipts.expire(nowMillis);
+        boolean freesHeap = receipts.expire(nowMillis);
         tallies.expire(nowMillis);
-        return markers.expire(nowMillis, keepMarkersMillis);
+        return markers.expire(nowMillis, keepMarkersMillis) || freesHeap;
     }
 
     DeleteMarkers markers() {
