@@ -6,8 +6,8 @@
 
 **Cause.** A request's run of failures ended only with the request. A large transfer's stripes or parts share two streams, so in a hiccup each fails three times, and then waits its turn with that record.
 
-**Fix.** `FailureStreak.isPresent`: a bulk request whose last failure is 3 s old is in no trouble if its own transfer has moved bytes since, or if it waits behind others that have. A request that is under way and moves nothing still counts, so others' success cannot hide it. A replica's own bytes always count as progress, and so does warming the segment.
+**Fix.** `FailureStreak.isPresent`: a bulk request whose last failure is 3 s old is in no trouble if its own transfer has moved bytes since, or if it waits behind others that have. A try that is under way counts only if the last one stalled, since an upload tells of its bytes only at its end. A request that keeps failing has a recent failure, so others' success cannot hide it. A replica's own bytes always count as progress, and so does warming the segment.
 
 **Cost.** One small object for each job of store requests.
 
-**Tests.** `StuckWorkTest.aHiccupIsForgottenAsSoonAsBytesMoveAgain`.
+**Tests.** `StuckWorkTest.aHiccupIsForgottenAsSoonAsBytesMoveAgain` and `aSlowUploadAfterAHiccupIsNoFailure`.

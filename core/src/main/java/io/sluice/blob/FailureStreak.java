@@ -18,6 +18,8 @@ public final class FailureStreak implements AutoCloseable {
     private final Transfer transfer;
     private long sinceMillis;
     private long lastMillis;
+    private long sentMillis;
+    private boolean lastWasSlow;
     private Retry retry = Retry.NONE;
     private long transferMovedThen;
     private long priorityMovedThen;
@@ -106,6 +108,7 @@ public final class FailureStreak implements AutoCloseable {
     private void count(String why, long nowMillis) {
         cause = why;
         lastMillis = nowMillis;
+        lastWasSlow = retry == Retry.SENT && nowMillis - sentMillis >= RECENT_MILLIS;
         retry = Retry.NONE;
         transferMovedThen = transfer.moved();
         priorityMovedThen = health.moved(priority);
@@ -120,18 +123,20 @@ public final class FailureStreak implements AutoCloseable {
         retry = Retry.WAITING;
         return store -> {
             retry = Retry.SENT;
+            sentMillis = health.nowMillis();
             return request.apply(store);
         };
     }
 
     /**
      * Whether it tells of the store as that is now. A bulk request's next try may wait for minutes, and take as long. It is in no
-     * trouble while its own transfer moves bytes, or while it waits behind others that do.
+     * trouble while its own transfer moves bytes, or while it waits behind others that do. An upload tells of its bytes only at its
+     * end, so a try that is under way counts against the store only if the last one stalled.
      */
     boolean isPresent(long nowMillis) {
         if (retry == Retry.NONE || nowMillis - lastMillis < RECENT_MILLIS) return true;
         if (transfer.moved() != transferMovedThen) return false;
-        return retry == Retry.SENT || health.moved(priority) == priorityMovedThen;
+        return retry == Retry.SENT ? lastWasSlow : health.moved(priority) == priorityMovedThen;
     }
 
     int failures() {

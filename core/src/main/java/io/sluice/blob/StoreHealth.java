@@ -201,6 +201,10 @@ public final class StoreHealth {
         moved.addAndGet(priority.ordinal(), bytes);
     }
 
+    long nowMillis() {
+        return clock.millis();
+    }
+
     void onConditionalWrite() {
         conditionalWrites++;
     }

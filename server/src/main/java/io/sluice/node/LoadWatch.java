@@ -35,6 +35,7 @@ final class LoadWatch {
     private final Primaries writes;
     private final MergeLanes merges;
     private final Duties duties = new Duties();
+    private final LostReplicas lostReplicas = new LostReplicas();
     private final WithheldTime withheld = WithheldTime.ofThisMachine();
 
     LoadWatch(
@@ -64,7 +65,9 @@ final class LoadWatch {
         List<ShardId> cold = warmth.coldAmong(copies);
         boolean shorthanded = primaries.stream().anyMatch(this::isShorthanded);
         meter.setDuty(warmth.isOnlyWarmingUp(copies) ? Duty.WARMING_UP : duties.duty(shorthanded, now));
-        merges.setSearchesFirst(shorthanded && meter.searchShare() >= STANDING_IN_SHARE);
+        boolean standsIn = lostReplicas.review(
+                cluster.layout(), primaries.stream().map(PrimaryStatus::shard).toList());
+        merges.setSearchesFirst(standsIn && meter.searchShare() >= STANDING_IN_SHARE);
         meter.setWithheldShare(withheld.share(now));
         Map<ShardId, Long> seqNos = new HashMap<>();
         for (CopyStatus status : copies) {

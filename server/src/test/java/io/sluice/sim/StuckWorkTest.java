@@ -3,6 +3,7 @@ package io.sluice.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.blob.BlobStore;
+import io.sluice.blob.Priority;
 import io.sluice.cluster.Layout;
 import io.sluice.format.Extent;
 import io.sluice.format.Head;
@@ -122,6 +123,23 @@ final class StuckWorkTest {
         assertThat(world.runUntil(merge::isDone, 200_000)).isTrue();
         assertThat(storage(replica).has(entry().merges().getFirst().getFirst().file()))
                 .isTrue();
+    }
+
+    /** An upload tells of its bytes only at its end. */
+    @Test
+    void aSlowUploadAfterAHiccupIsNoFailure() {
+        primary.storeFaults().unwritable = "large"::equals;
+        var store = primary.run().context.bucket();
+        var _ = primary.fibers()
+                .run(() ->
+                        store.requests(Priority.MERGE, () -> true).putWhole("large", BlobStore.Body.of(new byte[100])));
+        world.runFor(5_000);
+        assertThat(store.health().lastingTroubles()).isNotEmpty();
+        primary.storeFaults().unwritable = _ -> false;
+        primary.storeFaults().trickled = "large"::equals;
+        world.runFor(6_000);
+        assertThat(bucket.objects()).doesNotContainKey("large");
+        assertThat(store.health().lastingTroubles()).isEmpty();
     }
 
     @Test

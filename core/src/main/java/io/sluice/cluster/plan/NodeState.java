@@ -185,6 +185,22 @@ final class NodeState {
         return status.freeDiskBytes() - reserveBytes >= neededBytes + neededBytes / 4;
     }
 
+    /** It reckons the reserve by the largest shard, and so says this a little before the node refuses writes. */
+    boolean isDownToReserve() {
+        long total = status.totalDiskBytes();
+        long nearly = DiskReserve.floorBytes(total) / 2;
+        return total > 0
+                && status.freeDiskBytes() < DiskReserve.bytes(total, Long.MAX_VALUE) + nearly
+                && spareDiskBytes() < nearly;
+    }
+
+    /** What is free beyond the reserve. */
+    long spareDiskBytes() {
+        long largest =
+                assigned.stream().mapToLong(shard -> shard.sizeBytes).max().orElse(0);
+        return status.freeDiskBytes() - DiskReserve.bytes(status.totalDiskBytes(), largest);
+    }
+
     Layout.Member toMember() {
         Layout.Seat seat = new Layout.Seat(group == null ? 0 : group.id, isWriter(), searchOnly, slow);
         return new Layout.Member(name, zone, httpUrl, transportAddress, alive, draining, seat);

@@ -36,6 +36,7 @@ public final class Planner {
 
     private final ClusterState state;
     private final UnfitWriters unfitWriters = new UnfitWriters();
+    private final FullDisks fullDisks = new FullDisks();
     private final CopySteps copySteps = new CopySteps();
     private final RequestShares shares;
     private final Balancer balancer;
@@ -281,6 +282,7 @@ public final class Planner {
         HomeGroups.balance(groups, weights);
         balancer.round(weights, nowMillis);
         feedSpread.round(nowMillis);
+        fullDisks.round(state.nodes.values(), nowMillis);
     }
 
     /** While all of them are being drained they keep their seats, since only a shard with a group gets a primary. */

@@ -211,6 +211,23 @@ class PlacementTest {
     }
 
     @Test
+    void oneCopyAtATimeLeavesAFullDiskAndNoneComesBack() {
+        var cluster = new PlannedCluster(4, 0).index("a", 8, 1);
+        String full = cluster.layout().shards().get(FIRST).replicas().getFirst();
+        int before = cluster.copiesOn(full).size();
+        cluster.invariant = () -> assertThat(cluster.servingCopies(FIRST)).isGreaterThanOrEqualTo(2);
+        cluster.change(full, node -> node.freeDiskBytes = 5 * FakeReplication.SHARD_BYTES / 2);
+        cluster.run(Duration.ofSeconds(50));
+        assertThat(cluster.copiesOn(full)).hasSize(before);
+        cluster.run(Duration.ofSeconds(50));
+        assertThat(cluster.copiesOn(full)).hasSize(before - 1);
+        cluster.change(full, node -> node.freeDiskBytes += FakeReplication.SHARD_BYTES + 1);
+        cluster.run(Duration.ofMinutes(10));
+        assertThat(cluster.copiesOn(full)).hasSize(before - 1);
+        cluster.assertHealthy();
+    }
+
+    @Test
     void sharesFollowNeed() {
         var cluster = new PlannedCluster(12, 3).index("a", 16, 3);
         cluster.run(Duration.ofSeconds(10));

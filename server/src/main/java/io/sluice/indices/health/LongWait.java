@@ -126,9 +126,14 @@ public final class LongWait implements Predicate<ClusterHealth> {
         NodeStatus node = copy.node() == null ? null : health.nodes().get(copy.node());
         if (node == null) return null;
         return node.problems().stream()
-                .filter(NodeStatus.Problem::holdsUpFiles)
+                .filter(problem -> problem.holdsUpFiles() || (!copy.active() && namesShardOf(copy, problem)))
                 .map(problem -> "on " + copy.node() + ", " + problem.reason())
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** As a shortage of room does. */
+    private static boolean namesShardOf(WantedCopy copy, NodeStatus.Problem problem) {
+        return problem.reason().contains(" shard " + copy.index().shard(copy.shard()) + ":");
     }
 }

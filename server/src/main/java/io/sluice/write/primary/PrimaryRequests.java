@@ -141,8 +141,13 @@ record PrimaryRequests(
 
     /** Blocks until the merge is done. */
     CompletableFuture<ShardReply> merge(ShardRequest.Merge merge) throws IOException {
-        if (primary.isActive() && merge.onlyDeletes()) writer.expungeDeletes(allowedDeletesPercent());
-        else if (primary.isActive() && merge.maxSegments() > 0) writer.forceMerge(merge.maxSegments());
+        try {
+            if (primary.isActive() && merge.onlyDeletes()) writer.expungeDeletes(allowedDeletesPercent());
+            else if (primary.isActive() && merge.maxSegments() > 0) writer.forceMerge(merge.maxSegments());
+        } catch (SluiceException e) {
+            if (e.status() != 429) throw e;
+            return primary.refuseUnlessDeposed(e);
+        }
         return refresh();
     }
 

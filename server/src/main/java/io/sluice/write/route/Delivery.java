@@ -220,6 +220,7 @@ final class Delivery {
                 case ShardReply.Refused refused -> {
                     // A 429 tells the client that nothing was applied, which an earlier attempt may have made untrue.
                     finished = request instanceof ShardRequest.Reads
+                            || request instanceof ShardRequest.Merge
                             || (request instanceof ShardRequest.Writes && !inDoubt);
                     lastProblem = refused.reason();
                 }

@@ -19,6 +19,7 @@ import io.sluice.shard.ReplicaDisk;
 import io.sluice.write.Operation;
 import io.sluice.write.WriteCondition;
 import io.sluice.write.message.ShardReply;
+import io.sluice.write.message.ShardRequest;
 import io.sluice.write.message.WriteEnvelope;
 import java.io.File;
 import java.io.IOException;
@@ -184,6 +185,7 @@ class FullDiskTest {
         }
         assertThat(resources.room().problem()).contains("waits for room");
 
+        assertRefused(rig.send(new ShardRequest.Merge(1, false), false).join(), "has no room");
         takenByOthers = 0;
         resources.room().retryAll();
         publishWithMerges();

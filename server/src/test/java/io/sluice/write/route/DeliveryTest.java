@@ -58,6 +58,18 @@ class DeliveryTest {
     }
 
     @Test
+    void aMergeThatHasNoRoomIsRefusedAtOnce() {
+        Delivery delivery = new Delivery(
+                "items",
+                new ShardId("uuid", 0),
+                new ShardRequest.Merge(1, false),
+                Delivery.Patience.from(Clock.SYSTEM, AMPLE, AMPLE));
+        assertThat(delivery.settle(delivery.next(() -> "a", true), new ShardReply.Refused("no room")))
+                .isFalse();
+        assertThat(delivery.reply().exceptionNow()).hasMessageContaining("no room");
+    }
+
+    @Test
     void whatOnlyTheWallClockShowsMayOrMayNotHaveAgedARequest() {
         Moment then = Moment.now(suspendable);
         suspendedMillis = 900;
