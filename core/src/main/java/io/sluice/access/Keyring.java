@@ -49,9 +49,8 @@ public record Keyring(@Tag(1) List<ApiKey> keys, @Tag(2) List<NamedRole> roles) 
         return null;
     }
 
-    /** With one more key, or a 400 if there is no room. Keys that have ended make way, the longest ended first. */
-    public Keyring with(ApiKey key, boolean byAdmin) {
-        long now = key.createdMillis();
+    /** With one more key, or a 400 if there is no room. Keys that had ended by {@code now} make way, the longest ended first. */
+    public Keyring with(ApiKey key, boolean byAdmin, long now) {
         List<ApiKey> live =
                 keys.stream().filter(other -> other.endAt(now) == null).toList();
         long bytes = key.bytes() + bytesOf(live.stream());

@@ -17,13 +17,16 @@ public final class Keys {
     public static final String SHARDS = "shards/";
     public static final String CHAPTERS = "chapters/";
     public static final String BEGUN = "begun/";
-
-    /** Stored before anything is copied into a backup, so that a node needs no listing to see that the bucket is one. */
-    public static final String BACKUP_BEGUN = BEGUN + "backup";
-
+    public static final String CATALOG_MARK = BEGUN + CATALOG;
     public static final String JOBS = "jobs/";
     public static final String PROBES = "probes/";
     public static final String RACE_MARKERS = PROBES + "racing-";
+
+    /**
+     * Stored before anything is copied into a backup, so that a node needs no listing to see that the bucket is one. Earlier releases
+     * copy into a bucket that has probes. A node removes it in time, and the roll is then the sign.
+     */
+    public static final String BACKUP_BEGUN = PROBES + "backup";
 
     /** Left by a node that has seen two writes win one race. */
     public static final String FAILED_RACE = RACE_MARKERS + "failed";

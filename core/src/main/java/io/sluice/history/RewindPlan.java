@@ -1,5 +1,6 @@
 package io.sluice.history;
 
+import io.sluice.format.LogSlot;
 import io.sluice.history.HistoryEntry.Chapter;
 import io.sluice.history.HistoryEntry.Waypoint;
 import io.sluice.schema.Tag;
@@ -23,7 +24,19 @@ public sealed interface RewindPlan {
     @Tag(1)
     record Found(
             Waypoint start, List<String> chapters, long untilMillis, List<MappingId> mappings, boolean clockWentBack)
-            implements RewindPlan {}
+            implements RewindPlan {
+        public boolean cutsAChapter() {
+            return untilMillis != Long.MAX_VALUE;
+        }
+
+        /** The same plan, given the records of the chapter that it cuts. */
+        public Found endingIn(List<LogSlot.Item> records) {
+            boolean leavesOneOut = records.stream()
+                    .dropWhile(record -> record.stampMillis() <= untilMillis)
+                    .anyMatch(record -> record.stampMillis() <= untilMillis);
+            return new Found(start, chapters, untilMillis, mappings, clockWentBack || leavesOneOut);
+        }
+    }
 
     @Tag(0)
     record Lacking(String reason) implements RewindPlan {}

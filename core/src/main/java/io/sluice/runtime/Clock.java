@@ -12,6 +12,11 @@ public interface Clock {
         public long wallMillis() {
             return System.currentTimeMillis();
         }
+
+        @Override
+        public WallReadings wallReadings() {
+            return WallReadings.SYSTEM;
+        }
     };
 
     /** Never goes backward, but may stand still while the machine is suspended. */
@@ -19,4 +24,9 @@ public interface Clock {
 
     /** Goes on during a suspension, but may jump either way. */
     long wallMillis();
+
+    /** A process's clock gives the same to all callers, so that one that comes late knows of earlier steps too. */
+    default WallReadings wallReadings() {
+        return new WallReadings(this);
+    }
 }

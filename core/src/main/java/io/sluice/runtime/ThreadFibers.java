@@ -96,4 +96,9 @@ public final class ThreadFibers implements Fibers {
     public long wallMillis() {
         return System.currentTimeMillis();
     }
+
+    @Override
+    public WallReadings wallReadings() {
+        return WallReadings.SYSTEM;
+    }
 }

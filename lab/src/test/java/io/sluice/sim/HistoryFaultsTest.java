@@ -215,6 +215,23 @@ final class HistoryFaultsTest {
     }
 
     @Test
+    void aStepOfTheClockInsideOneChapterIsReported() {
+        retain("7d");
+        writeFor(4);
+        rig.node.fibers().jumpWallClock(DAY);
+        LuceneNode.Run run = rig.node.run();
+        run.fibers.deliver(0, () -> model.write(run, source()));
+        rig.world.runFor(10);
+        rig.node.fibers().jumpWallClock(-DAY);
+        run.fibers.deliver(0, () -> model.write(run, source()));
+        rig.world.runFor(500);
+        var offshoot = new Branches.Offshoot("past", "past", index -> catalog -> catalog.with(index));
+        assertThat(rig.finish(branches().rewind(source(), rig.world.now() - 100, offshoot))
+                        .clockWentBack())
+                .containsExactly(0);
+    }
+
+    @Test
     void aClockThatStaysAheadForSeveralReadingsExpiresNothing() {
         retain("1h");
         writeFor(4);
@@ -222,6 +239,23 @@ final class HistoryFaultsTest {
         writeFor(4);
         rig.world.runFor(40_000);
         rig.node.fibers().jumpWallClock(DAY);
+        rig.world.runFor(120_000);
+        rig.node.fibers().jumpWallClock(-DAY);
+        instants.forEach(this::rewind);
+    }
+
+    @Test
+    void aClockThatSteppedAheadBeforeThePrimaryBeganExpiresNothing() {
+        retain("1h");
+        writeFor(4);
+        rig.world.runFor(40_000);
+        writeFor(4);
+        rig.world.runFor(40_000);
+        restartAfter(() -> {
+            rig.node.restart();
+            var _ = rig.node.fibers().wallReadings().earliestNow();
+            rig.node.fibers().jumpWallClock(DAY);
+        });
         rig.world.runFor(120_000);
         rig.node.fibers().jumpWallClock(-DAY);
         instants.forEach(this::rewind);

@@ -7,6 +7,7 @@ import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.blob.RetryLimit;
 import io.sluice.catalog.BucketCatalog;
+import io.sluice.catalog.CatalogMark;
 import io.sluice.format.Keys;
 import io.sluice.probe.StartCheck;
 import io.sluice.roll.RollSigns;
@@ -74,6 +75,7 @@ record BucketOpener(
         String inBucket = catalog.current().clusterUuid();
         if (onDisk != null && !onDisk.equals(inBucket)) throw notTheDisks(onDisk, "holds cluster " + inBucket);
         if (wanted != null && !wanted.equals(inBucket)) throw notTheWanted("holds cluster " + inBucket);
+        CatalogMark.requireLast(fibers, bucket, catalog.current());
         boolean outdated = catalog.format() < Formats.OLDEST_WRITTEN;
         if (outdated) new OldClusterCheck(fibers, bucket).pass();
         checkStore.run();

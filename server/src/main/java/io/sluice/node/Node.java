@@ -13,6 +13,7 @@ import io.sluice.blob.s3.S3Settings;
 import io.sluice.capacity.LowPriority;
 import io.sluice.catalog.BucketCatalog;
 import io.sluice.catalog.CatalogAccount;
+import io.sluice.catalog.CatalogMark;
 import io.sluice.catalog.SharedCatalog;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
@@ -298,6 +299,7 @@ final class Node {
         fibers.start(chores::tendBucket);
         fibers.start(chores::tendReplicas);
         Thread.startVirtualThread(() -> jobs.tend(cluster::isController));
+        fibers.start(() -> CatalogMark.keep(fibers, bucket, storedCatalog, cluster::isController));
         fibers.start(() -> snapshots.tend(cluster::isController, context.cleanupGraceMillis()));
         ConditionWatch conditions = new ConditionWatch(fibers, bucket, transport, cluster);
         fibers.start(() -> conditions.run(context.cleanupGraceMillis()));

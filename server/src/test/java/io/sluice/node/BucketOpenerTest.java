@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.StoreRequest.Verb;
+import io.sluice.catalog.BucketCatalog;
+import io.sluice.catalog.CatalogMark;
 import io.sluice.format.Keys;
 import io.sluice.format.Roll.Vote;
+import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.ThreadFibers;
 import io.sluice.sim.InstantStore;
@@ -100,5 +103,24 @@ final class BucketOpenerTest {
                 .filteredOn(key -> key.startsWith(Keys.BEGUN))
                 .containsExactlyInAnyOrderElementsOf(
                         old.stream().map(Keys::rollKeyBegun).toList()));
+    }
+
+    @Test
+    void anOlderCatalogThatWasPutBackIsRefusedUntilItsMarkIsDeleted() throws Exception {
+        Fibers fibers = new ThreadFibers();
+        Bucket bucket = new Bucket(fibers, _ -> store, Bucket.PART_BYTES);
+        BucketCatalog catalogs =
+                fibers.supply(() -> new BucketCatalog(fibers, bucket)).join();
+        byte[] older = store.bytes(Keys.CATALOG);
+        fibers.run(() -> catalogs.update(catalog -> catalog.withUnwanted(List.of(new ShardId("gone", 0)))))
+                .join();
+        fibers.start(() -> CatalogMark.keep(fibers, bucket, catalogs, () -> true));
+        eventually(() -> assertThat(store.keys()).contains(Keys.CATALOG_MARK));
+        open();
+
+        store.set(Keys.CATALOG, older);
+        assertThatThrownBy(this::open).hasMessageContaining("Put the last one back");
+        store.remove(Keys.CATALOG_MARK);
+        open();
     }
 }

@@ -1,6 +1,7 @@
 package io.sluice.sim;
 
 import io.sluice.runtime.Fibers;
+import io.sluice.runtime.WallReadings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,7 @@ public final class SimFibers implements Fibers {
 
     private final World world;
     private final List<Runnable> heldBack = new ArrayList<>();
+    private final WallReadings wallReadings = new WallReadings(this);
     private long origin;
     private long wallOffset;
     private boolean paused;
@@ -122,5 +124,10 @@ public final class SimFibers implements Fibers {
     @Override
     public long wallMillis() {
         return world.now() + wallOffset;
+    }
+
+    @Override
+    public WallReadings wallReadings() {
+        return wallReadings;
     }
 }

@@ -102,6 +102,13 @@ final class SnapshotCopyTest {
     }
 
     @Test
+    void aBackupThatAnOldReleaseStillNeedsIsNotRaisedPastIt() {
+        backup.set(Keys.CATALOG, source.bytes(Keys.CATALOG));
+        assertThatThrownBy(() -> copy(entry.name())).hasMessageContaining("Copy with that release");
+        assertThat(backup.bytes(Keys.CATALOG)).isEqualTo(source.bytes(Keys.CATALOG));
+    }
+
+    @Test
     void aBackupIsMarkedBeforeItsFirstObject() {
         backup.keys().forEach(backup::remove);
         List<String> written = new CopyOnWriteArrayList<>();

@@ -1,6 +1,7 @@
 package io.sluice.tool.copy;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Formats;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
@@ -122,12 +123,24 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
                     || key.startsWith(Keys.SNAPSHOTS)
                     || key.startsWith(Keys.PROBES)
                     || key.equals(Keys.CATALOG)
-                    || key.equals(Keys.BACKUP_BEGUN)
                     || Keys.ROLL.contains(key);
             if (!copied && !hadCluster && mayExist(key)) throw inUse("the object " + key);
         }
-        if (catalog != null) withSnapshot(CatalogObject.decode(catalog.bytes()).catalog(), entry, wanted);
+        if (catalog != null) {
+            CatalogObject there = CatalogObject.decode(catalog.bytes());
+            if (there.format() < Formats.OLDEST_WRITTEN) requireNoRaisePastTheSource();
+            withSnapshot(there.catalog(), entry, wanted);
+        }
         return hasRoll;
+    }
+
+    /** The release that runs the source could no longer restore the snapshots that it has copied there. */
+    private void requireNoRaisePastTheSource() {
+        BlobStore.Blob source = from.get(Keys.CATALOG);
+        if (source != null && CatalogObject.decode(source.bytes()).format() < Formats.OLDEST_WRITTEN)
+            throw new IllegalStateException(
+                    "both buckets are of a release before 0.5.0, which could not open the backup after"
+                            + " this copy. Copy with that release, upgrade the cluster first, or copy to an empty bucket.");
     }
 
     /** A store refuses to give the first byte of an empty object. */

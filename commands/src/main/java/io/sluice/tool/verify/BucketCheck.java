@@ -3,6 +3,7 @@ package io.sluice.tool.verify;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.Attachment;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogMark;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.DefinitionChange;
@@ -61,6 +62,13 @@ final class BucketCheck {
     Report run() throws InterruptedException, ExecutionException {
         SortedSet<String> listed = bucket.list();
         Catalog catalog = readCatalog();
+        findings.confirm(
+                "catalog",
+                _ -> CatalogMark.requireLast(
+                        bucket.find(Keys.CATALOG_MARK, bytes -> bytes),
+                        catalog,
+                        () -> bucket.require(Keys.CATALOG, CatalogObject::decode)
+                                .catalog()));
         Collection<IndexMetadata> indices = catalog.indices().values();
         Map<String, Consumer<Set<String>>> writers = new LinkedHashMap<>();
         SortedMap<String, Long> lastSlots = lastSlots(listed);

@@ -10,14 +10,28 @@ import io.sluice.history.RewindPlan;
 import io.sluice.history.WriteSeries;
 import io.sluice.replication.message.NodeContext;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /** What a primary says of its history. Each call throws {@link CancellationException} if it has none to give now. For fibers only. */
 public record HistoryAnswers(NodeContext node, PrimaryTerm primaryTerm) {
     /** The caller's job is in the catalog already, which is what keeps the objects once they expire. */
     public RewindPlan rewindPlan(long instantMillis) {
-        return RewindPlan.to(instantMillis, primaryTerm.history().complete(false));
+        RewindPlan plan = RewindPlan.to(instantMillis, primaryTerm.history().complete(false));
+        if (!(plan instanceof RewindPlan.Found found) || found.clockWentBack() || !found.cutsAChapter()) return plan;
+        // The list has only each chapter's lowest and highest stamp, which do not show a step inside it.
+        AtomicReference<RewindPlan> checked = new AtomicReference<>(found);
+        chapters().forEach(List.of(found.chapters().getLast()), records -> checked.set(found.endingIn(records)));
+        return Objects.requireNonNull(checked.get());
+    }
+
+    private Chapters chapters() {
+        return new Chapters(
+                node.fibers(),
+                node.bucket().requests(Priority.RECOVERY, primaryTerm::running),
+                primaryTerm.chapterRoom());
     }
 
     public HistorySummary summary(HistorySummary.Span span) {
@@ -43,11 +57,7 @@ public record HistoryAnswers(NodeContext node, PrimaryTerm primaryTerm) {
                         .subMap(span.fromMillis(), span.toMillis())
                         .forEach(writes::add);
         } else {
-            new Chapters(
-                            node.fibers(),
-                            node.bucket().requests(Priority.RECOVERY, primaryTerm::running),
-                            primaryTerm.chapterRoom())
-                    .forEach(chapters.stream().map(Chapter::key).toList(), count);
+            chapters().forEach(chapters.stream().map(Chapter::key).toList(), count);
         }
         return new HistorySummary(
                 history.beginsAt(node.fibers().wallMillis()),

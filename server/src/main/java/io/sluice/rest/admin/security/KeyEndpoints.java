@@ -18,6 +18,7 @@ import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.rest.admin.indices.ChangeRequests;
+import io.sluice.runtime.Clock;
 import io.sluice.security.Role;
 import io.sluice.security.User;
 import io.sluice.source.Wildcards;
@@ -84,7 +85,8 @@ record KeyEndpoints(KeyringEditor keyring) {
         return keyring.edit(request, keys -> {
                     ApiKey key = order.carryOut(secret, maker.name(), maker.grants(), keys, System.currentTimeMillis());
                     made.set(key);
-                    return keys.with(key, maker.isAdmin());
+                    return keys.with(
+                            key, maker.isAdmin(), Clock.SYSTEM.wallReadings().earliestNow());
                 })
                 .thenApply(acknowledged -> {
                     ObjectNode answer = Json.object().put("id", secret.id()).put("name", order.name());
