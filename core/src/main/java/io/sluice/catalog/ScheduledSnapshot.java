@@ -71,6 +71,10 @@ public record ScheduledSnapshot(
         return relabelled(holds, withRetention(metadata, nowMillis, forMillis));
     }
 
+    public RetentionHolds retainedFrom(RetentionHolds holds, long nextSinceMillis) {
+        return relabelled(holds, withRetention(Definition.parse(entry.metadata()), nextSinceMillis, retentionMillis));
+    }
+
     public boolean is(SnapshotEntry.State state) {
         return entry.state() == state;
     }

@@ -59,10 +59,17 @@ final class SnapshotRetention {
             if (!snapshot.is(State.SUCCESS)) continue;
             IndexMetadata index = catalog.byUuid(snapshot.indexUuid());
             boolean isLast = haveNewer.add(snapshot.indexUuid());
+            long since = expiry.mendedStamp(Stage.of(snapshot), snapshot.sinceMillis());
+            if (since != snapshot.sinceMillis()) {
+                holds = snapshot.retainedFrom(holds, since);
+                continue;
+            }
             if (isLast && index != null && mayHaveSchedule(index)) continue;
             if (isLast && index == null && !snapshot.outlivesIndex())
                 holds = snapshot.outlivingIndex(
-                        holds, expiry.latestNow(), Math.max(snapshot.retentionMillis(), AFTER_DELETION.toMillis()));
+                        holds,
+                        Math.max(since, expiry.latestNow()),
+                        Math.max(snapshot.retentionMillis(), AFTER_DELETION.toMillis()));
             else if (expiry.isOlder(
                     Stage.of(snapshot),
                     snapshot.sinceMillis(),

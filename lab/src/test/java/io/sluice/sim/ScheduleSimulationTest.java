@@ -84,6 +84,26 @@ final class ScheduleSimulationTest implements SimBucket.Observer {
         assertThat(rig.problems()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDeletionUnderAClockThatIsBehindKeepsTheLastSnapshot(boolean isPutRightBeforeTheRestart) {
+        rig = new BackupRig(0, directory);
+        rig.bucket.observe(this);
+        recreate();
+        rig.world.runFor(INTERVAL_MILLIS);
+        rig.restartAfter(() -> {
+            rig.node.restart();
+            rig.node.fibers().jumpWallClock(-8 * DAY);
+        });
+        // With that, the snapshot's own stamp is no help either.
+        if (isPutRightBeforeTheRestart) rig.world.runFor(3 * INTERVAL_MILLIS);
+        changeBetweenSnapshots(catalog -> catalog.without(catalog.byUuid(uuid)));
+        rig.world.runFor(10_000);
+        if (isPutRightBeforeTheRestart) rig.node.fibers().jumpWallClock(8 * DAY);
+        rig.world.runFor(200_000);
+        assertThat(snapshotsAfter(0)).isOne();
+    }
+
     @Test
     void aDeletedIndexKeepsItsLastRetentionAndItsLastSnapshotForAWeek() {
         rig = new BackupRig(0, directory);
