@@ -21,6 +21,7 @@ import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.mapping.field.MappedObject;
 import io.sluice.mapping.field.MappedObject.Dynamic;
 import io.sluice.mapping.field.MappedVector;
+import io.sluice.mapping.field.UnsupportedValueException;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.memory.MemoryLedger;
 import java.io.IOException;
@@ -290,7 +291,8 @@ public final class DocumentParser {
             for (int i = before; i < fields.size(); i++) meter.addBytes(bytesOf(fields.get(i)));
         } catch (IllegalArgumentException e) {
             meter.addSteps(STEPS_FOR_A_FAILURE + text.length());
-            if (!field.ignoresMalformed()) refuse(malformed(field, text, String.valueOf(e.getMessage())));
+            if (!field.ignoresMalformed() || e instanceof UnsupportedValueException)
+                refuse(malformed(field, text, String.valueOf(e.getMessage())));
         } catch (SluiceException e) {
             refuse(e);
         }

@@ -53,7 +53,7 @@ public record ShownField(MappedField field, @Nullable ValueFormat format) {
             schema.sourcePaths(field).stream()
                     .flatMap(path -> SourcePaths.follow(source, path))
                     .flatMap(value -> JsonOptions.oneOrMany(value).stream())
-                    .filter(value -> !value.isNull())
+                    .filter(value -> !value.isNull() && !field.isSkipped(value))
                     .forEachOrdered(action);
             return;
         }

@@ -9,6 +9,9 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.mapping.field.MappedGeoShape;
 import io.sluice.query.limit.QueryScope;
+import io.sluice.query.limit.RequestWork;
+import io.sluice.query.shape.Grid;
+import io.sluice.query.shape.ShapeQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +20,6 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.document.LatLonPoint;
-import org.apache.lucene.document.LatLonShape;
 import org.apache.lucene.document.ShapeField.QueryRelation;
 import org.apache.lucene.geo.Circle;
 import org.apache.lucene.geo.LatLonGeometry;
@@ -34,6 +36,10 @@ record GeoQueries(QueryScope scope) {
     private static final Set<String> OPTIONS =
             Set.of("boost", "_name", "distance", "distance_type", "validation_method", "ignore_unmapped", "type");
     private static final int MAX_CORNERS = 20_000;
+
+    /** Its coordinates twice, its edge in a tree, and a triangle. */
+    private static final int BYTES_FOR_A_POINT = 256;
+
     private static final Pattern DISTANCE = Pattern.compile("([0-9.eE+-]++)\\s*+([a-zA-Z]*+)");
 
     /** OpenSearch reads these two options and then ignores them. Spring Data always asks for a plane. */
@@ -58,7 +64,7 @@ record GeoQueries(QueryScope scope) {
         return on(
                 name,
                 options,
-                new DistanceQuery(name, values, centre, metres),
+                () -> new DistanceQuery(name, values, centre, metres),
                 () -> new Circle(centre.latitude(), centre.longitude(), metres));
     }
 
@@ -83,13 +89,9 @@ record GeoQueries(QueryScope scope) {
         box.finish();
         options.choice("type", BoxType.MEMORY);
         if (topLeft.latitude() < bottomRight.latitude()) throw box.error("has its top below its bottom");
-        return on(
-                name,
-                options,
-                LatLonPoint.newBoxQuery(
-                        name, bottomRight.latitude(), topLeft.latitude(), topLeft.longitude(), bottomRight.longitude()),
-                () -> new Rectangle(
-                        bottomRight.latitude(), topLeft.latitude(), topLeft.longitude(), bottomRight.longitude()));
+        var area =
+                new Rectangle(bottomRight.latitude(), topLeft.latitude(), topLeft.longitude(), bottomRight.longitude());
+        return on(name, options, () -> ofPlaces(name, QueryRelation.INTERSECTS, List.of(area)), () -> area);
     }
 
     /** Its last point is joined to its first. */
@@ -101,11 +103,12 @@ record GeoQueries(QueryScope scope) {
         shape.finish();
         if (corners.size() < 3 || corners.size() > MAX_CORNERS)
             throw shape.error("needs from 3 to " + MAX_CORNERS + " [points]");
+        RequestWork.claim((long) corners.size() * BYTES_FOR_A_POINT);
         if (!corners.getFirst().equals(corners.getLast())) corners.add(corners.getFirst());
         var polygon = new Polygon(
                 corners.stream().mapToDouble(GeoPoint::latitude).toArray(),
                 corners.stream().mapToDouble(GeoPoint::longitude).toArray());
-        return on(name, options, LatLonPoint.newPolygonQuery(name, polygon), () -> polygon);
+        return on(name, options, () -> ofPlaces(name, QueryRelation.INTERSECTS, List.of(polygon)), () -> polygon);
     }
 
     Query shape(JsonNode body, JsonOptions options) {
@@ -113,29 +116,37 @@ record GeoQueries(QueryScope scope) {
         JsonOptions asked = QueryScope.options(options.require(name), "geo_shape");
         if (asked.get("indexed_shape") != null)
             throw asked.error("does not support [indexed_shape]; give the [shape] itself");
-        LatLonGeometry[] parts = partsOf(asked.require("shape"));
+        List<LatLonGeometry> parts = partsOf(asked.require("shape"));
         QueryRelation relation = asked.choice("relation", QueryRelation.INTERSECTS);
         asked.finish();
         MappedField field = placesOrShapes(name, options);
-        if (field == null || parts.length == 0) return MatchNoDocsQuery.INSTANCE;
-        // Lucene asks about each part by itself.
-        for (int i = 1; relation == QueryRelation.CONTAINS && i < parts.length; i++) scope.countClause();
+        if (field == null || parts.isEmpty()) return MatchNoDocsQuery.INSTANCE;
+        // Each part is asked about by itself.
+        for (int i = 1; relation == QueryRelation.CONTAINS && i < parts.size(); i++) scope.countClause();
         Query related = field instanceof MappedGeoShape
-                ? LatLonShape.newGeometryQuery(name, relation, parts)
-                : LatLonPoint.newGeometryQuery(name, relation, parts);
+                ? new ShapeQuery(name, relation, parts)
+                : ofPlaces(name, relation, parts);
         // As in OpenSearch, it scores nothing.
         return new BooleanQuery.Builder()
                 .add(related, BooleanClause.Occur.FILTER)
                 .build();
     }
 
+    private static Query ofPlaces(String name, QueryRelation relation, List<LatLonGeometry> parts) {
+        return LatLonPoint.newGeometryQuery(
+                name, relation, parts.stream().map(Grid::rounded).toArray(LatLonGeometry[]::new));
+    }
+
     /** Only a query may have a circle. */
-    private static LatLonGeometry[] partsOf(JsonNode shape) {
-        if (!shape.path("type").asText().equalsIgnoreCase("circle"))
-            return GeoShape.parse(shape).parts().toArray(LatLonGeometry[]::new);
+    private static List<LatLonGeometry> partsOf(JsonNode shape) {
+        if (!shape.path("type").asText().equalsIgnoreCase("circle")) {
+            GeoShape parsed = GeoShape.parse(shape);
+            RequestWork.claim((long) parsed.points() * BYTES_FOR_A_POINT);
+            return parsed.parts();
+        }
         JsonOptions circle = QueryScope.options(shape, "geo_shape");
         GeoPoint centre = GeoPoint.parse(circle.require("coordinates"));
-        return new LatLonGeometry[] {new Circle(centre.latitude(), centre.longitude(), metres(circle, "radius"))};
+        return List.of(new Circle(centre.latitude(), centre.longitude(), metres(circle, "radius")));
     }
 
     private static double side(JsonOptions box, String name) {
@@ -170,11 +181,11 @@ record GeoQueries(QueryScope scope) {
     }
 
     /** A shape matches if it meets the area. */
-    private Query on(String name, JsonOptions options, Query ofPlaces, Supplier<LatLonGeometry> area) {
+    private Query on(String name, JsonOptions options, Supplier<Query> ofPlaces, Supplier<LatLonGeometry> area) {
         return switch (placesOrShapes(name, options)) {
             case null -> MatchNoDocsQuery.INSTANCE;
-            case MappedGeoShape _ -> LatLonShape.newGeometryQuery(name, QueryRelation.INTERSECTS, area.get());
-            default -> ofPlaces;
+            case MappedGeoShape _ -> new ShapeQuery(name, QueryRelation.INTERSECTS, List.of(area.get()));
+            default -> ofPlaces.get();
         };
     }
 

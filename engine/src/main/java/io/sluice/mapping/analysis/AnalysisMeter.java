@@ -215,6 +215,11 @@ public final class AnalysisMeter {
         return new TimedText(text, this, Integer.MAX_VALUE);
     }
 
+    /** What throws a 400 once the time of this thread's document is up. Null if it is at work on none, or on an accepted one. */
+    public static @Nullable Runnable timeCheckOfANewDocument() {
+        return isRunning() && current().use == Use.NEW_DOCUMENT ? current()::checkTime : null;
+    }
+
     /** Throws a 400 once the time is up. */
     void checkTime() {
         if (use == Use.ACCEPTED_DOCUMENT || !time.advance()) return;

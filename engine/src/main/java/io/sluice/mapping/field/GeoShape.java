@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.lucene.geo.LatLonGeometry;
 import org.apache.lucene.geo.Line;
 import org.apache.lucene.geo.Point;
@@ -24,16 +26,29 @@ public final class GeoShape {
     private static final int MAX_COLLECTIONS = 100;
     private static final Pattern COLLECTION = Pattern.compile("(?i)collection");
 
+    private static final Pattern BOX = Pattern.compile("(?i)(BBOX\\s*+\\([^,()]++,[^,()]++,)([^,()]++),([^,()]++)\\)");
+    private static final String PAST_THE_DATE_LINE = "invalid longitude -?[123]\\d\\d\\.\\d+;.*";
+
     private final List<LatLonGeometry> parts = new ArrayList<>();
     private int points;
+
+    /** The orientation of the part that is being read. */
+    private boolean clockwise;
 
     private GeoShape() {}
 
     /** From GeoJSON, or from well-known text. A height is ignored. */
     public static GeoShape parse(JsonNode value) {
         GeoShape shape = new GeoShape();
-        if (value.isTextual()) shape.addWellKnown(value.asText());
-        else shape.addJson(value);
+        try {
+            if (value.isTextual()) shape.addWellKnown(value.asText());
+            else shape.addJson(value, false);
+        } catch (IllegalArgumentException e) {
+            // Lucene checks the range as it builds each part. Maps that are centred on the Pacific count on past 180.
+            if (String.valueOf(e.getMessage()).matches(PAST_THE_DATE_LINE))
+                throw new UnsupportedValueException(String.valueOf(e.getMessage()));
+            throw e;
+        }
         return shape;
     }
 
@@ -41,32 +56,37 @@ public final class GeoShape {
         return parts;
     }
 
-    int points() {
+    public int points() {
         return points;
     }
 
     private void addWellKnown(String text) {
         // Lucene's parser recurses for each.
         if (COLLECTION.matcher(text).results().count() > MAX_COLLECTIONS)
-            throw new IllegalArgumentException("a shape may have " + MAX_COLLECTIONS + " collections");
+            throw new UnsupportedValueException("a shape may have " + MAX_COLLECTIONS + " collections");
         if (text.chars().filter(character -> character == ',').count() > MAX_POINTS) throw tooLarge();
         try {
-            add(SimpleWKTShapeParser.parse(text));
+            add(SimpleWKTShapeParser.parse(BOX.matcher(text).replaceAll(GeoShape::withNorthFirst)));
         } catch (IOException | ParseException | NullPointerException | IndexOutOfBoundsException e) {
             throw new IllegalArgumentException("the text is not a shape: " + e.getMessage(), e);
         }
     }
 
-    private void addJson(JsonNode shape) {
+    /** Lucene's parser does not check the order, and a box that is upside down would have nothing in it. */
+    private static String withNorthFirst(MatchResult box) {
+        return Double.parseDouble(box.group(2)) < Double.parseDouble(box.group(3)) ? "$1$3,$2)" : "$0";
+    }
+
+    private void addJson(JsonNode shape, boolean inClockwise) {
         String type = shape.path("type").asText().toLowerCase(Locale.ROOT);
         boolean isCollection = type.equals("geometrycollection");
         JsonNode content = shape.path(isCollection ? "geometries" : "coordinates");
         if (!content.isArray())
             throw new IllegalArgumentException(
                     "a shape needs a [type], and a list of its [coordinates] or [geometries]");
-        if (shape.has("orientation")
-                && !isUsualOrientation(shape.get("orientation").asText()))
-            throw new IllegalArgumentException("[orientation] is supported only as [right]");
+        boolean isClockwise =
+                shape.has("orientation") ? isClockwise(shape.get("orientation").asText()) : inClockwise;
+        clockwise = isClockwise;
         switch (type) {
             case "point" -> add(point(content));
             case "multipoint" -> content.forEach(each -> add(point(each)));
@@ -75,13 +95,19 @@ public final class GeoShape {
             case "polygon" -> add(polygon(content));
             case "multipolygon" -> content.forEach(each -> add(polygon(each)));
             case "envelope" -> add(envelope(content));
-            case "geometrycollection" -> content.forEach(this::addJson);
+            case "geometrycollection" -> content.forEach(each -> addJson(each, isClockwise));
             default -> throw new IllegalArgumentException("the shape type [" + type + "] is not supported");
         }
     }
 
     static boolean isUsualOrientation(String name) {
         return List.of("right", "ccw", "counterclockwise").contains(name.toLowerCase(Locale.ROOT));
+    }
+
+    private static boolean isClockwise(String orientation) {
+        if (List.of("left", "cw", "clockwise").contains(orientation.toLowerCase(Locale.ROOT))) return true;
+        if (isUsualOrientation(orientation)) return false;
+        throw new IllegalArgumentException("[orientation] must be [right] or [left]");
     }
 
     /** It takes what Lucene's parser gives: null for an empty shape, a pair for a point, and arrays for several. */
@@ -102,26 +128,49 @@ public final class GeoShape {
         }
     }
 
-    private static int pointsIn(Polygon polygon) {
+    static int pointsIn(Polygon polygon) {
         return polygon.numPoints()
                 + Arrays.stream(polygon.getHoles()).mapToInt(Polygon::numPoints).sum();
     }
 
-    /** OpenSearch reads such a ring as going the short way round the Earth. */
-    private static Polygon requireThisSideOfTheDateLine(Polygon polygon) {
+    /** OpenSearch reads a wide ring that runs against its orientation as going the short way round the Earth. */
+    private Polygon requireThisSideOfTheDateLine(Polygon polygon) {
         double width = polygon.maxLon - polygon.minLon;
-        if (width <= 180 || width == 360) return polygon;
+        if (width <= 180) return polygon;
         double area = 0;
-        for (int i = 1; i < polygon.numPoints(); i++)
-            area += polygon.getPolyLon(i - 1) * polygon.getPolyLat(i)
-                    - polygon.getPolyLon(i) * polygon.getPolyLat(i - 1);
-        if (area >= 0) return polygon;
-        throw new IllegalArgumentException(
-                "a polygon cannot cross the date line. Split it there, or list its points counterclockwise if it is meant to be so wide");
+        double shortWayArea = 0;
+        int turns = 0;
+        int jumpsAlongTheLine = 0;
+        for (int i = 1; i < polygon.numPoints(); i++) {
+            double eastward = polygon.getPolyLon(i) - polygon.getPolyLon(i - 1);
+            double height = polygon.getPolyLat(i) + polygon.getPolyLat(i - 1) - 2 * polygon.minLat;
+            int turn = Math.abs(eastward) > 180 ? (int) Math.signum(eastward) : 0;
+            area -= eastward * height;
+            shortWayArea -= (eastward - 360 * turn) * height;
+            turns += turn;
+            if (Math.abs(eastward) == 360) jumpsAlongTheLine++;
+        }
+        boolean isBackward = clockwise ? area > 0 : area < 0;
+        // A belt round the Earth has no area the short way, and a ring round a pole does not close.
+        boolean crosses = width < 360
+                ? isBackward
+                : turns == 0 && shortWayArea != area && shortWayArea != 0 && (isBackward || jumpsAlongTheLine > 1);
+        if (!crosses) return polygon;
+        throw new UnsupportedValueException("a polygon cannot cross the date line. Split it there, or list its points "
+                + (clockwise ? "clockwise" : "counterclockwise") + " if it is meant to be so wide");
+    }
+
+    /** A box that crosses it is two, and any other part itself. */
+    public static Stream<LatLonGeometry> splitAtTheDateLine(LatLonGeometry part) {
+        return part instanceof Rectangle box && box.crossesDateline()
+                ? Stream.of(
+                        new Rectangle(box.minLat, box.maxLat, box.minLon, 180),
+                        new Rectangle(box.minLat, box.maxLat, -180, box.maxLon))
+                : Stream.of(part);
     }
 
     private static IllegalArgumentException tooLarge() {
-        return new IllegalArgumentException("a shape may have " + MAX_POINTS + " points");
+        return new UnsupportedValueException("a shape may have " + MAX_POINTS + " points");
     }
 
     private static Point point(JsonNode pair) {

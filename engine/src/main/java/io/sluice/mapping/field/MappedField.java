@@ -194,14 +194,15 @@ public abstract non-sealed class MappedField implements Mapped {
     /** The text that {@link #index} takes a source's value for, or null if it leaves the value out. */
     public @Nullable String indexedText(JsonNode value) {
         if (value.isObject() && !takesObjects()) return null;
-        if (!isNull(value.asToken(), value.asText()))
-            return ignoresMalformed() && isMalformed(value) ? null : value.asText();
+        if (!isNull(value.asToken(), value.asText())) return isSkipped(value) ? null : value.asText();
         return nullValue == null ? null : nullValue.asText();
     }
 
-    private boolean isMalformed(JsonNode value) {
+    /** Whether {@code ignore_malformed} leaves out a value of an accepted document. */
+    public final boolean isSkipped(JsonNode value) {
+        if (!ignoresMalformed()) return false;
         try {
-            indexValue(value.asToken(), value.asText(), new ArrayList<>());
+            indexValue(value.asToken(), value.isObject() ? value.toString() : value.asText(), new ArrayList<>());
             return false;
         } catch (IllegalArgumentException _) {
             return true;

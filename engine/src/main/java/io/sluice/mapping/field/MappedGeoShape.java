@@ -10,17 +10,22 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.LatLonShape;
+import org.apache.lucene.document.ShapeField;
 import org.apache.lucene.geo.LatLonGeometry;
 import org.apache.lucene.geo.Line;
 import org.apache.lucene.geo.Point;
 import org.apache.lucene.geo.Polygon;
 import org.apache.lucene.geo.Rectangle;
+import org.apache.lucene.geo.Tessellator;
 import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.IndexableFieldType;
 
 /** Areas, lines and places, kept as triangles. */
 public final class MappedGeoShape extends MappedOpaque {
     /** Each edge of a polygon is checked against every other. */
     private static final int PAIRS_OF_POINTS_FOR_A_STEP = 2;
+
+    private static final IndexableFieldType TRIANGLE = LatLonShape.createIndexableFields("", 0, 0)[0].fieldType();
 
     private final boolean ignoresMalformed;
 
@@ -56,22 +61,37 @@ public final class MappedGeoShape extends MappedOpaque {
         if (AnalysisMeter.isRunning())
             AnalysisMeter.current().addSteps((long) shape.points() * shape.points() / PAIRS_OF_POINTS_FOR_A_STEP);
         // A shape with a malformed part adds nothing.
-        out.addAll(shape.parts().stream().flatMap(this::trianglesOf).toList());
+        out.addAll(shape.parts().stream()
+                .flatMap(GeoShape::splitAtTheDateLine)
+                .flatMap(this::trianglesOf)
+                .toList());
     }
 
     private Stream<Field> trianglesOf(LatLonGeometry part) {
         return switch (part) {
             case Point point -> Stream.of(LatLonShape.createIndexableFields(name(), point.getLat(), point.getLon()));
             case Line line -> Stream.of(LatLonShape.createIndexableFields(name(), line));
-            case Rectangle box
-            when box.crossesDateline() ->
-                Stream.of(
-                                new Rectangle(box.minLat, box.maxLat, box.minLon, 180),
-                                new Rectangle(box.minLat, box.maxLat, -180, box.maxLon))
-                        .flatMap(this::trianglesOf);
             case Rectangle box -> trianglesOf(asPolygon(box));
-            default -> Stream.of(LatLonShape.createIndexableFields(name(), (Polygon) part, true));
+            default ->
+                Triangulation.of((Polygon) part, AnalysisMeter.timeCheckOfANewDocument()).stream()
+                        .map(this::fieldOf);
         };
+    }
+
+    private Field fieldOf(Tessellator.Triangle triangle) {
+        byte[] packed = new byte[TRIANGLE.pointDimensionCount() * Integer.BYTES];
+        ShapeField.encodeTriangle(
+                packed,
+                triangle.getEncodedY(0),
+                triangle.getEncodedX(0),
+                triangle.isEdgefromPolygon(0),
+                triangle.getEncodedY(1),
+                triangle.getEncodedX(1),
+                triangle.isEdgefromPolygon(1),
+                triangle.getEncodedY(2),
+                triangle.getEncodedX(2),
+                triangle.isEdgefromPolygon(2));
+        return new Field(name(), packed, TRIANGLE);
     }
 
     /** A box without an area is a line, which may have no length. */
