@@ -70,7 +70,7 @@ final class EveryWriteOnAFullDiskTest {
             }
             shop.rig.primary.requests().writer().forceMerge(1);
             shop.publish();
-            shop.leaveFree(1_500_000);
+            shop.leaveFree(1_000_000);
             for (int first = 0; first < 3_900; first += 50) {
                 shop.send(first, first + 50, id -> delete(longId(id), WriteCondition.NONE));
                 shop.publish();
