@@ -26,6 +26,11 @@ public interface ShardStorage {
      */
     Download download(IndexFile file, int stripes) throws IOException;
 
+    /** How much a download of those files, none of which is whole here, would still have to fetch. */
+    default long bytesLacking(List<IndexFile> files) throws IOException {
+        return IndexFile.totalLength(files);
+    }
+
     /** How many of the file's last bytes {@link #downloadInStages} needs, or 0 if it is of use only whole. It does not block. */
     default int endBytes(IndexFile file) {
         return 0;

@@ -178,6 +178,13 @@ public final class LuceneStorage implements ShardStorage {
     }
 
     @Override
+    public long bytesLacking(List<IndexFile> files) throws IOException {
+        long bytes = 0;
+        for (IndexFile file : files) bytes += intake.bytesLacking(file);
+        return bytes;
+    }
+
+    @Override
     public int endBytes(IndexFile file) {
         return FileIntake.endBytes(file);
     }
@@ -286,8 +293,7 @@ public final class LuceneStorage implements ShardStorage {
 
     @Override
     public void reserveLoad(List<IndexFile> missing, boolean forPrimary) throws IOException {
-        long bytes = 0;
-        for (IndexFile file : missing) bytes += intake.bytesLacking(file);
+        long bytes = bytesLacking(missing);
         DiskHeadroom.Load load = !isNew
                 ? DiskHeadroom.Load.CATCH_UP
                 : forPrimary ? DiskHeadroom.Load.NEW_PRIMARY : DiskHeadroom.Load.NEW_REPLICA;

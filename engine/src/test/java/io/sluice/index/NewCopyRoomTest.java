@@ -146,6 +146,7 @@ class NewCopyRoomTest {
         downloadPart(copy, segment(40), 10);
         close(copy);
         LuceneStorage returned = open("copy");
+        assertThat(returned.bytesLacking(segment(40))).isEqualTo(30 * MB);
         returned.reserveLoad(segment(40), false);
         assertThatIOException()
                 .isThrownBy(() -> returned.reserveLoad(segment(41), true))

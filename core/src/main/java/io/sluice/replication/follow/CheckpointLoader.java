@@ -157,10 +157,10 @@ final class CheckpointLoader {
         if (!missing.isEmpty()) {
             merges.handOver(missing);
             missing = unshared(downloader.missing(missing));
-            if (!storage.isNew()) reserve(missing, urgent);
+            long lacking = reserve(missing, urgent);
             long bytes =
                     missing.stream().mapToLong(stored -> stored.file().length()).sum();
-            fetchedWhenDone = downloader.bytesFetched() + bytes;
+            fetchedWhenDone = downloader.bytesFetched() + lacking;
             Priority priority =
                     !urgent ? Priority.RECOVERY : bytes <= URGENT_BYTES ? Priority.URGENT : Priority.CATCH_UP;
             fetch(missing, priority, wanted);
@@ -179,10 +179,13 @@ final class CheckpointLoader {
         drop(slices.headMap(manifest.id(), true));
     }
 
-    /** A new copy does not serve, so only a promotion makes it urgent. */
-    private void reserve(List<StoredFile> missing, boolean urgent) {
+    /** Returns how much it lacks. A new copy does not serve, so only a promotion makes it urgent. */
+    private long reserve(List<StoredFile> missing, boolean urgent) {
         List<IndexFile> files = missing.stream().map(StoredFile::file).toList();
-        node.fibers().perform(() -> storage.reserveLoad(files, urgent));
+        return node.fibers().call(() -> {
+            storage.reserveLoad(files, urgent);
+            return storage.bytesLacking(files);
+        });
     }
 
     /** A borrowed file may be on this disk already, in the folder of the shard that it came from. */

@@ -152,14 +152,14 @@ final class MergePrefetch {
     }
 
     private void fetch(Merge merge) {
-        long bytes = IndexFile.totalLength(segmentOf(merge));
         Runnable giveRoomBack = null;
         while (isWanted(merge)) {
             try {
                 List<StoredFile> missing = downloader.missing(merge.files);
                 if (giveRoomBack == null && !missing.isEmpty())
                     giveRoomBack = node.fibers()
-                            .call(() -> Optional.ofNullable(storage.claimRoom(bytes)))
+                            .call(() -> Optional.ofNullable(storage.claimRoom(storage.bytesLacking(
+                                    missing.stream().map(StoredFile::file).toList()))))
                             .orElse(null);
                 if (giveRoomBack != null || missing.isEmpty()) fetchAndWarm(merge, missing);
             } catch (CancellationException _) {

@@ -62,21 +62,17 @@ final class EveryWriteOnAFullDiskTest {
     /** Files of markers are joined into ever larger ones, while the served checkpoint keeps the old. */
     @Test
     void deletesGoOnUntilTheyAreRefused() throws IOException {
-        try (Shop shop = new Shop("disk", NEVER)) {
-            for (int first = 0; first < 4_000; first += 500) {
-                assertThat(shop.send(first, first + 500, id -> index(longId(id), "{}")))
-                        .isTrue();
-                shop.publish();
+        for (int free = 700_000; free <= 1_900_000; free += 300_000) {
+            try (Shop shop = new Shop("disk-" + free, NEVER)) {
+                shop.leaveFree(free);
+                int deleted = 0;
+                while (shop.send(deleted, deleted + 50, id -> delete(longId(id), WriteCondition.NONE))) {
+                    shop.publish();
+                    deleted += 50;
+                }
+                assertThat(shop.rig.link.failures).isEmpty();
+                assertThat(deleted).isGreaterThan(free / 1_000);
             }
-            shop.rig.primary.requests().writer().forceMerge(1);
-            shop.publish();
-            shop.leaveFree(1_000_000);
-            for (int first = 0; first < 3_900; first += 50) {
-                shop.send(first, first + 50, id -> delete(longId(id), WriteCondition.NONE));
-                shop.publish();
-            }
-            assertThat(shop.rig.link.failures).isEmpty();
-            assertThat(shop.published()).isEqualTo(shop.live.size()).isLessThan(3_000);
         }
     }
 
