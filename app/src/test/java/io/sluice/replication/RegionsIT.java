@@ -3,6 +3,7 @@ package io.sluice.replication;
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.launch.ClusterProcess;
 import io.sluice.launch.Script;
 import io.sluice.launch.TestCluster;
@@ -113,7 +114,10 @@ final class RegionsIT {
                         .asBoolean())
                 .isTrue());
         assertThat(EAST.call("PUT", "/items-1/_doc/x", "{}").body()).contains("is fenced");
-        EAST.get("/_cluster/health/items-1?wait_for_status=green&timeout=30s").ok();
+        eventually(() -> Script.run("status", "--url", EAST.url()).succeeded());
+        JsonNode health = EAST.get("/_cluster/health/items-1").ok();
+        assertThat(health.path("status").asText()).isEqualTo("yellow");
+        assertThat(health.path("problems").toString()).contains("[items-1] refuses searches, since it is fenced");
         assertThat(EAST.call("PUT", BASE + "items-1/_start", FOLLOW).status()).isEqualTo(409);
 
         Path file = folder.resolve("left.ndjson");

@@ -14,7 +14,8 @@ import picocli.CommandLine.Option;
 /** {@code sluice status}. */
 @Command(
         name = "status",
-        description = "Shows the nodes, the indices and each copy that needs attention. Exits with 3 unless green.")
+        description =
+                "Shows the nodes, the indices and each copy that needs attention. Exits with 3 unless all copies and nodes are green.")
 public final class StatusCommand implements Callable<Integer> {
     private static final int NOT_GREEN = 3;
     private static final long HEALTHY_LAG_MILLIS = 3_000;
@@ -71,7 +72,8 @@ public final class StatusCommand implements Callable<Integer> {
                                 region.has("lag_millis") ? ", at most " + Text.seconds(lag(region)) + " ahead" : "")));
         }
         printCopies(cluster);
-        return status.equals("green") ? 0 : NOT_GREEN;
+        // Rolling restarts wait for this, and a paused or fenced index must not hold them up.
+        return cluster.path("status_of_copies").asText(status).equals("green") ? 0 : NOT_GREEN;
     }
 
     private static List<Object> nodeRow(JsonNode node) {

@@ -56,6 +56,7 @@ public final class BucketCatalog {
     private CompletableFuture<Catalog> nextRead = new CompletableFuture<>();
     private ChangeBatch waiting = new ChangeBatch();
     private boolean storing;
+    private boolean isAuthor;
     private long lastToldVersion;
     private volatile Runnable onUntoldDeletion = () -> {};
 
@@ -220,6 +221,8 @@ public final class BucketCatalog {
                 return CatalogDelta.between(old, old);
             if (tested == null) tested = fibers.run(bucket::testConditions);
             CatalogObject next = latest.value().next(definitions.upload(changed, old), id);
+            boolean signs = !isAuthor && Formats.atLevel(Formats.LINEAGE_LEVEL);
+            if (signs) next = next.byNewAuthor();
             fibers.await(tested);
             try {
                 latest = replace(latest, next, requests.onlyWhile(batch::isInTime));
@@ -229,7 +232,10 @@ public final class BucketCatalog {
                 latest =
                         replace(latest, latest.value().next(old, fibers.random().nextLong()), requests);
             }
-            if (latest.value().recentChanges().contains(id)) return CatalogDelta.between(old, next.catalog());
+            if (latest.value().recentChanges().contains(id)) {
+                isAuthor |= signs;
+                return CatalogDelta.between(old, next.catalog());
+            }
             if (latest.value().catalog().version() - old.version() > CatalogObject.CHANGES_KEPT)
                 throw new CancellationException();
         }
@@ -280,7 +286,7 @@ public final class BucketCatalog {
                 + current.clusterUuid() + "; all nodes must use one bucket");
     }
 
-    private static Function<String, @Nullable Definition> definitionsOf(Catalog catalog) {
+    static Function<String, @Nullable Definition> definitionsOf(Catalog catalog) {
         return uuid -> {
             IndexMetadata index = catalog.byUuid(uuid);
             return index == null ? null : index.definition();
@@ -293,7 +299,7 @@ public final class BucketCatalog {
     }
 
     /** Decodes the object, or a later one, and reads those of its definitions that {@code known} lacks. */
-    private static Stored<CatalogObject> load(
+    static Stored<CatalogObject> load(
             Fibers fibers, Requests requests, BlobStore.Blob first, Function<String, @Nullable Definition> known) {
         BlobStore.Blob blob = first;
         List<String> damageBefore = List.of();
@@ -302,7 +308,9 @@ public final class BucketCatalog {
             CatalogObject stored = fibers.call(() -> CatalogObject.decode(bytes));
             Catalog filled = new DefinitionObjects(fibers, requests).fill(stored.catalog(), known);
             if (damageBefore.containsAll(filled.damage()))
-                return new Stored<>(new CatalogObject(stored.format(), filled, stored.recentChanges()), blob.etag());
+                return new Stored<>(
+                        new CatalogObject(stored.format(), filled, stored.recentChanges(), stored.ancestry()),
+                        blob.etag());
             // Cleanup may have taken a definition that was replaced meanwhile.
             damageBefore = filled.damage();
             blob = require(requests).value();

@@ -1,11 +1,15 @@
 package io.sluice.catalog;
 
+import io.sluice.id.Ancestry;
 import io.sluice.schema.Tag;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a cluster follows of its leader beside single indices. Its <i>items</i> are its scripts, templates and attachments.
@@ -13,17 +17,47 @@ import java.util.TreeMap;
  * @param patterns by the rule's name. Each of the leader's indices that matches one is followed
  * @param taken a fingerprint of each item as the leader last had it
  * @param sources the cluster from which each item's last change or deletion came, unless that was this one
+ * @param takenFrom the leader's catalog when {@code taken} last changed. Null if that was below feature level 4
+ * @param owedFences those whose promoted index has been deleted
  */
 public record Following(
         @Tag(1) SortedMap<String, String> patterns,
         @Tag(2) SortedMap<String, Long> taken,
-        @Tag(3) SortedMap<String, String> sources) {
-    public static final Following NONE = new Following(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+        @Tag(3) SortedMap<String, String> sources,
+        @Tag(4) @Nullable LeaderState takenFrom,
+        @Tag(5) List<OwedFence> owedFences) {
+    public static final Following NONE =
+            new Following(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), null, List.of());
+
+    public record LeaderState(
+            @Tag(1) String cluster, @Tag(2) Ancestry.Mark mark) {}
 
     public Following {
         patterns = Collections.unmodifiableSortedMap(new TreeMap<>(patterns));
         taken = Collections.unmodifiableSortedMap(new TreeMap<>(taken));
         sources = Collections.unmodifiableSortedMap(new TreeMap<>(sources));
+        owedFences = List.copyOf(owedFences);
+    }
+
+    public Following withPatterns(SortedMap<String, String> next) {
+        return new Following(next, taken, sources, takenFrom, owedFences);
+    }
+
+    public Following having(
+            SortedMap<String, Long> nextTaken, SortedMap<String, String> nextSources, @Nullable LeaderState from) {
+        return new Following(patterns, nextTaken, nextSources, from, owedFences);
+    }
+
+    Following with(OwedFence owed) {
+        return withFences(Stream.concat(owedFences.stream(), Stream.of(owed)));
+    }
+
+    Following without(OwedFence settled) {
+        return withFences(owedFences.stream().filter(owed -> !owed.equals(settled)));
+    }
+
+    private Following withFences(Stream<OwedFence> next) {
+        return new Following(patterns, taken, sources, takenFrom, next.toList());
     }
 
     /** Each is a text or an {@link Attachment}. */
@@ -55,6 +89,6 @@ public record Following(
         Map<String, Object> now = itemsOf(after);
         SortedMap<String, String> left = new TreeMap<>(following.sources);
         if (!left.keySet().removeIf(key -> !Objects.equals(old.get(key), now.get(key)))) return after;
-        return after.with(after.extensions().with(new Following(following.patterns, following.taken, left)));
+        return after.with(after.extensions().with(following.having(following.taken, left, following.takenFrom)));
     }
 }

@@ -231,7 +231,9 @@ public record IndexMetadata(
     /** The write that a copy of the shard must have. A token from the other region names the index there. */
     public long seqNoIn(Token token, int number) {
         long own = token.seqNo(shard(number));
-        return region == null ? own : Math.max(own, token.seqNo(region.peer().shard(number)));
+        if (region == null) return own;
+        region.requireAnswerable(token, this);
+        return Math.max(own, token.seqNo(region.peer().shard(number)));
     }
 
     /** Whether its values are safe to act on. They come from the bucket or from another node. */

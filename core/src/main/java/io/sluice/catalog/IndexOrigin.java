@@ -37,7 +37,12 @@ public record IndexOrigin(
     public record SwitchPoint(
             @Tag(1) List<@PlusOne Long> seqNos,
             @Tag(2) List<@PlusOne Long> sourceSeqNos,
-            @Tag(3) long catalogVersion) {}
+            @Tag(3) long catalogVersion) {
+        /** Or -1 if that shard of the target has none. */
+        public long lastCopyIn(int shard) {
+            return shard < seqNos.size() ? seqNos.get(shard) : -1;
+        }
+    }
 
     /** Whether its rebuild ended with no switch, so that it has only a part of its documents. */
     public enum Unfinished {

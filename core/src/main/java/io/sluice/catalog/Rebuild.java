@@ -94,9 +94,14 @@ public record Rebuild(
         return index.region() != null && index.region().filling();
     }
 
+    /** Whether it is a target before its switch, here or in the region that it follows. */
+    public static boolean isFilling(IndexMetadata index, Catalog catalog) {
+        return catalog.rebuildInto(index.uuid()) != null || isFilledElsewhere(index);
+    }
+
     /** Throws a 400 for a target before its switch, since a copy of it would pass for whole. */
     public static void requireFilled(IndexMetadata index, Catalog catalog) {
-        if (catalog.rebuildInto(index.uuid()) != null || isFilledElsewhere(index))
+        if (isFilling(index, catalog))
             throw SluiceException.illegalArgument("index [" + index.name() + "] is still being filled by a rebuild");
     }
 

@@ -1,8 +1,10 @@
 package io.sluice.catalog;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Pin;
+import io.sluice.id.Ancestry;
 import io.sluice.id.Eras;
 import io.sluice.id.ShardId;
 import io.sluice.id.Token;
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param filling whether the leader's index is a rebuild's target before its switch
  * @param reason why it is paused, or why its last promotion was given up
  * @param promotion from {@link Role#OPENING} until it follows again
+ * @param leaderAuthor of {@code leaderVersion}, as in the {@link Ancestry} of the leader's catalog
+ * @param orphaned whether it is paused because the leader's index was deleted. It is false below feature level 4
  */
 public record Region(
         @Tag(1) Role role,
@@ -32,9 +36,14 @@ public record Region(
         @Tag(4) long leaderVersion,
         @Tag(5) boolean filling,
         @Tag(6) String reason,
-        @Tag(7) @Nullable Promotion promotion) {
+        @Tag(7) @Nullable Promotion promotion,
+        @Tag(8) long leaderAuthor,
+        @Tag(9) boolean orphaned) {
     /** A follower's pin in the leader's catalog is held by this and three uuids, with slashes between: of the leader's index, the follower's, and its cluster. */
     public static final String PIN_HOLDER = "follower/";
+
+    /** The reason of a pause that was asked for. */
+    public static final String BY_OPERATOR = "User initiated";
 
     /** The order is stored. */
     public enum Role {
@@ -52,7 +61,7 @@ public record Region(
     /**
      * The index in the other region.
      *
-     * @param era for a fenced index, that in which the other leads
+     * @param era for a fenced index, that in which the other leads. For a follower, the last in which the other may come to lead
      */
     public record Peer(
             @Tag(1) String cluster,
@@ -76,6 +85,7 @@ public record Region(
      * @param settled whether the other region is known to take no writes
      * @param snapshot the name of one that holds the index as a forced promotion left it, or empty
      * @param hadFollowed whether every shard had a checkpoint of the leader that it took over from
+     * @param names under which clients sent the old leader its writes. They are noted by a forced promotion, from feature level 4 on
      */
     public record Promotion(
             @Tag(1) boolean forced,
@@ -83,21 +93,22 @@ public record Region(
             @Tag(3) List<@PlusOne Long> lastSeqNos,
             @Tag(4) boolean settled,
             @Tag(5) String snapshot,
-            @Tag(6) boolean hadFollowed) {
+            @Tag(6) boolean hadFollowed,
+            @Tag(7) List<String> names) {
         public static Promotion byPlan(long completeAtMillis) {
-            return new Promotion(false, completeAtMillis, List.of(), true, "", true);
+            return new Promotion(false, completeAtMillis, List.of(), true, "", true, List.of());
         }
 
-        public static Promotion byForce(long completeAtMillis, boolean hadFollowed) {
-            return new Promotion(true, completeAtMillis, List.of(), false, "", hadFollowed);
+        public static Promotion byForce(long completeAtMillis, boolean hadFollowed, List<String> names) {
+            return new Promotion(true, completeAtMillis, List.of(), false, "", hadFollowed, names);
         }
 
         public Promotion endingAt(List<Long> seqNos, String base) {
-            return new Promotion(forced, completeAtMillis, seqNos, settled, base, hadFollowed);
+            return new Promotion(forced, completeAtMillis, seqNos, settled, base, hadFollowed, names);
         }
 
         public Promotion asSettled() {
-            return new Promotion(forced, completeAtMillis, lastSeqNos, true, snapshot, hadFollowed);
+            return new Promotion(forced, completeAtMillis, lastSeqNos, true, snapshot, hadFollowed, names);
         }
     }
 
@@ -174,14 +185,31 @@ public record Region(
     }
 
     public static Region following(Peer leader) {
-        return new Region(Role.FOLLOWING, leader.era() + 1, leader, 0, false, "", null);
+        return new Region(Role.FOLLOWING, leader.era() + 1, leader, 0, false, "", null, Ancestry.UNKNOWN, false);
     }
 
     /** An index that had no part before is given as null. */
     public static Region fenced(@Nullable Region before, Peer successor) {
         return before == null
-                ? new Region(Role.FENCED, 0, successor, 0, false, "", null)
-                : new Region(Role.FENCED, before.era, successor, 0, false, "", before.promotion);
+                ? new Region(Role.FENCED, 0, successor, 0, false, "", null, Ancestry.UNKNOWN, false)
+                : new Region(
+                        Role.FENCED, before.era, successor, 0, false, "", before.promotion, Ancestry.UNKNOWN, false);
+    }
+
+    /** A fenced index as it was before, for when its planned successor has given up. */
+    public static IndexMetadata unfenced(IndexMetadata index) {
+        Region fence = index.requireRegion();
+        return new IndexMetadata(
+                index.name(),
+                index.uuid(),
+                index.createdMillis(),
+                index.shards(),
+                index.replicas(),
+                index.refreshMillis(),
+                index.definition(),
+                index.aliases(),
+                fence.promotion == null ? null : fence.leading(fence.promotion),
+                index.unknown());
     }
 
     /** Whether its shards have importers in place of primaries. */
@@ -199,6 +227,24 @@ public record Region(
         return role == Role.PAUSED || role == Role.FENCED;
     }
 
+    public boolean isPausedByOperator() {
+        return role == Role.PAUSED && reason.equals(BY_OPERATOR);
+    }
+
+    /** Throws a 503 if the token may be of a write to an index that has taken the place of this one's leader. A paused one cannot tell. */
+    void requireAnswerable(Token token, IndexMetadata index) {
+        if (role != Role.PAUSED) return;
+        for (ShardId shard : token.seqNos().keySet()) {
+            if (shard.indexUuid().equals(index.uuid()) || shard.indexUuid().equals(peer.uuid)) continue;
+            throw new SluiceException(
+                    503,
+                    "cluster_block_exception",
+                    "index [" + index.name()
+                            + "] may lack the token's writes, since it has stopped following its leader (" + reason
+                            + ")");
+        }
+    }
+
     /** Whether it takes writes, or is about to. */
     public boolean leads() {
         return role == Role.OPENING || role == Role.LEADING;
@@ -209,20 +255,54 @@ public record Region(
         return Math.max(era, peer.era()) + 1;
     }
 
+    /** A planned promotion that ends here may have left its fence. That fence's era is then used up, and no later step can pass for its own. */
     public Region as(Role next, String why) {
-        return new Region(next, era, peer, leaderVersion, filling, why, promotion);
+        boolean givesUp = role == Role.FENCING && next != role && Formats.atLevel(Formats.LINEAGE_LEVEL);
+        Peer other = givesUp ? new Peer(peer.cluster, peer.uuid, peer.name, nextEra() + 1) : peer;
+        return new Region(next, era, other, leaderVersion, filling, why, promotion, leaderAuthor, false);
     }
 
-    public Region mirroring(long version, boolean isFilling) {
-        return new Region(role, era, peer, version, isFilling, reason, promotion);
+    /** Whether the fence in the leader's entry is that of a promotion which this follower has given up. */
+    public boolean hasGivenUp(Region fence) {
+        return mayHaveLeftFence() && fence.role == Role.FENCED && fence.peer.era < nextEra();
+    }
+
+    public boolean mayHaveLeftFence() {
+        return imports() && role != Role.FENCING && peer.era > era;
+    }
+
+    public Region asOrphan(String why) {
+        boolean isNoted = Formats.atLevel(Formats.LINEAGE_LEVEL);
+        return new Region(
+                Role.PAUSED,
+                era,
+                as(Role.PAUSED, why).peer,
+                leaderVersion,
+                filling,
+                why,
+                promotion,
+                leaderAuthor,
+                isNoted);
+    }
+
+    public Ancestry.Mark leaderMark() {
+        return new Ancestry.Mark(leaderVersion, leaderAuthor);
+    }
+
+    public Region mirroring(Ancestry.Mark leader, boolean isFilling) {
+        return new Region(role, era, peer, leader.number(), isFilling, reason, promotion, leader.author(), false);
     }
 
     public Region opening(Promotion begun) {
-        return new Region(Role.OPENING, nextEra(), peer, leaderVersion, false, "", begun);
+        return new Region(Role.OPENING, nextEra(), peer, leaderVersion, false, "", begun, Ancestry.UNKNOWN, false);
     }
 
     public Region leading(Promotion ended) {
-        return new Region(Role.LEADING, era, peer, leaderVersion, false, "", ended);
+        return new Region(Role.LEADING, era, peer, leaderVersion, false, "", ended, Ancestry.UNKNOWN, false);
+    }
+
+    Region with(Promotion next) {
+        return new Region(role, era, peer, leaderVersion, filling, reason, next, leaderAuthor, orphaned);
     }
 
     /** Why the index takes no writes and no changes, or null if it does. */
@@ -258,6 +338,27 @@ public record Region(
                     || (redefined && !index.definition().saysTheSameAs(old.definition()))) throw refusal;
             if (redefined) kept.add(index.with(old.definition()));
         }
-        return after.withAll(kept);
+        return withFencesKept(before, after.withAll(kept));
+    }
+
+    /** What a deleted index owed the other region must still be done. */
+    private static Catalog withFencesKept(Catalog before, Catalog after) {
+        Catalog next = after;
+        for (IndexMetadata index : before.indicesNotIn(after)) {
+            if (index.region() == null || after.byUuid(index.uuid()) != null) continue;
+            if (index.region().role == Role.FENCING)
+                throw conflict("[" + index.name() + "] is being promoted, and its leader may be fenced already");
+            OwedFence owed = OwedFence.of(index, before);
+            if (owed == null) continue;
+            Formats.requireLevel(
+                    Formats.LINEAGE_LEVEL, "deleting [" + index.name() + "] before its old leader is fenced");
+            next = next.with(
+                    next.extensions().with(next.extensions().following().with(owed)));
+        }
+        return next;
+    }
+
+    public static SluiceException conflict(String reason) {
+        return new SluiceException(409, "replication_conflict_exception", reason);
     }
 }

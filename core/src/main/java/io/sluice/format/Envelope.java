@@ -84,6 +84,12 @@ public enum Envelope {
         return unwrap(bytes).count();
     }
 
+    /** The format version of an object of any kind that starts with these bytes, unchecked, or 0 if it has no such frame. */
+    public static int formatOf(byte[] start) {
+        boolean isFramed = start.length >= HEADER_BYTES && start[0] == 'S' && start[1] == 'L';
+        return isFramed ? Byte.toUnsignedInt(start[HEADER_BYTES - 1]) : 0;
+    }
+
     /** Reads the start of an object, which cannot be checked. */
     Decoder peek(byte[] start) {
         return open(start, start.length);

@@ -1,9 +1,11 @@
 package io.sluice.format;
 
+import io.sluice.binary.Formats;
 import io.sluice.id.ShardId;
 import io.sluice.schema.Appended;
 import io.sluice.schema.EncodedBy;
 import io.sluice.schema.PlusOne;
+import io.sluice.schema.Records;
 import io.sluice.schema.Since;
 import io.sluice.schema.Tag;
 import io.sluice.schema.UnknownFields;
@@ -205,7 +207,11 @@ public record Head(
     }
 
     public byte[] encode() {
-        return Envelope.HEAD.encode(this);
+        return encode(Formats.written());
+    }
+
+    public byte[] encode(int format) {
+        return Envelope.HEAD.wrap(format, out -> Records.write(this, out));
     }
 
     public static Head decode(byte[] bytes) {

@@ -110,7 +110,11 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
 
     /** Under any other key it then reads as damaged, so that a wrong backup cannot pass for a lost slot. */
     public byte[] encodeFor(String key) {
-        return encode(Formats.written(), placeOf(key));
+        return encodeFor(key, Formats.written());
+    }
+
+    public byte[] encodeFor(String key, int format) {
+        return encode(format, placeOf(key));
     }
 
     private static long placeOf(String key) {

@@ -1,6 +1,7 @@
 package io.sluice.format;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Formats;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
 import java.util.Objects;
@@ -19,8 +20,11 @@ public enum MergeReceipt {
         return Keys.segment(merge.shard(), merge.term(), FIRST_NUMBER + merge.number());
     }
 
+    /** In the first format that had regions, which a leader at any feature level reads. */
     public void store(Requests requests, String mergeKey) {
-        requests.putWhole(keyFor(mergeKey), BlobStore.Body.of(Envelope.BUNDLE.wrap(out -> out.flag(this == READY))));
+        requests.putWhole(
+                keyFor(mergeKey),
+                BlobStore.Body.of(Envelope.BUNDLE.wrap(Formats.FIRST_TAGGED, out -> out.flag(this == READY))));
     }
 
     /** Null if there is none, or it is damaged. */

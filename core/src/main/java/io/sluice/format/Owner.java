@@ -1,21 +1,40 @@
 package io.sluice.format;
 
+import io.sluice.binary.Formats;
+import io.sluice.id.Ancestry;
 import io.sluice.schema.Appended;
 import io.sluice.schema.Tag;
 import io.sluice.schema.UnknownFields;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Who holds a shard in its current term, and what that term starts from.
  *
  * @param writer {@link #TOMBSTONE} once the index is deleted; that record is final
+ * @param authors the {@link #ancestry} of the shard's checkpoints, up to this term's. Terms are noted from feature level 4 on
  */
-public record Owner(long term, String writer, Base base, UnknownFields unknown) {
+public record Owner(
+        long term, String writer, Base base, @Tag(1) List<Ancestry.Mark> authors, UnknownFields unknown) {
     public static final String TOMBSTONE = "";
 
     public Owner(long term, String writer, Base base) {
-        this(term, writer, base, UnknownFields.NONE);
+        this(term, writer, base, List.of(), UnknownFields.NONE);
+    }
+
+    /** The record that follows {@code last}, or the first if that is null. */
+    public static Owner after(@Nullable Owner last, long term, String writer, Base base) {
+        if (writer.equals(TOMBSTONE) || !Formats.atLevel(Formats.LINEAGE_LEVEL)) return new Owner(term, writer, base);
+        long first = base.checkpoint == null ? 1 : base.checkpoint.id().number() + 1;
+        // A writer's id is random.
+        Ancestry ancestry =
+                (last == null ? Ancestry.NONE : last.ancestry()).continuedAt(first, Objects.hash(writer, term));
+        return new Owner(term, writer, base, ancestry.starts(), UnknownFields.NONE);
+    }
+
+    public Ancestry ancestry() {
+        return new Ancestry(authors);
     }
 
     /**
@@ -69,6 +88,7 @@ public record Owner(long term, String writer, Base base, UnknownFields unknown) 
                 term,
                 writer,
                 new Base(base.checkpoint, base.log, base.copies, base.leaving, slots, base.rewind),
+                authors,
                 unknown);
     }
 

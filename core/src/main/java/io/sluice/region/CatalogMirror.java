@@ -1,57 +1,85 @@
 package io.sluice.region;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.blob.BlobStore;
-import io.sluice.blob.Priority;
+import io.sluice.binary.CorruptDataException;
+import io.sluice.catalog.Attachment;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.ChangeTerms;
-import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Region;
 import io.sluice.error.SluiceException;
-import io.sluice.format.Keys;
 import io.sluice.id.Uuids;
 import io.sluice.json.Json;
+import io.sluice.region.GlobalMirror.Occasion;
 import io.sluice.replication.message.NodeContext;
-import io.sluice.runtime.SafetyTimes;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.Moment;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Keeps followed indices as the leader's catalog has them, and follows new ones that match a pattern. All that one version of that catalog
- * changes enters this one together, so an alias moves in one step. Any node may do this at any time. For fibers only.
+ * Brings the leader's catalog into this one, and knows how long ago that was last complete. All that one version changes enters together, so an
+ * alias moves in one step. Any node may do this at any time, and does it once at a time. For fibers only.
  */
 final class CatalogMirror {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogMirror.class);
+
     /** The leader publishes a rebuild's target just before its switch, and searches there are refused until that has arrived. */
     private static final long BEFORE_A_SWITCH_MILLIS = 1_500;
 
-    private final NodeContext node;
+    /** For so long other nodes leave a change to the controller. They then have 6 s for it, before their shards would refuse searches. */
+    private static final long LEFT_TO_THE_CONTROLLER_MILLIS = 4_000;
+
+    /** Before something that could not be taken over is tried again, if the rest could do without it. */
+    private static final long SET_ASIDE_MILLIS = 30_000;
+
+    private static final int MOST_TRIES = 8;
+    private static final String OVERTAKEN = "mirror_overtaken_exception";
+
+    /** An operator's change, which enters together with the leader's. */
+    record Order(Occasion occasion, UnaryOperator<Catalog> change) {
+        static final Order NONE = new Order(Occasion.ROUTINE, UnaryOperator.identity());
+    }
+
+    private record SetAside(long untilMillis, String why) {}
+
+    private final Fibers fibers;
     private final CatalogService catalogs;
     private final RegionHost host;
     private final Leader leader;
-    private final Map<String, Set<Definition.Id>> copiedDefinitions = new HashMap<>();
+    private final Turns<Boolean> turns;
+
+    /** By an attachment's key, or the uuid of an index that a rule matches. */
+    private final Map<String, SetAside> setAside = new HashMap<>();
+
+    /** The two catalogs that were last found to agree. */
+    private List<Object> agreed = List.of();
+
+    private @Nullable Moment currentAsOf;
+
+    /** This cluster's catalog of that time. It says which indices were following. */
+    private @Nullable Catalog currentIn;
+
+    private @Nullable String trouble;
     private volatile long coveredVersion = -1;
 
     CatalogMirror(NodeContext node, CatalogService catalogs, RegionHost host, Leader leader) {
         this.host = host;
-        this.node = node;
+        this.fibers = node.fibers();
         this.catalogs = catalogs;
         this.leader = leader;
-    }
-
-    static Stream<IndexMetadata> followers(Catalog catalog) {
-        return catalog.indices().values().stream()
-                .filter(index -> index.region() != null && index.region().follows());
+        this.turns = new Turns<>(fibers, () -> noting(() -> take((_, _) -> Order.NONE, ChangeTerms.NONE)));
     }
 
     /** This node's catalog has all that the leader's had at that version. Any thread may ask. */
@@ -59,174 +87,215 @@ final class CatalogMirror {
         return coveredVersion;
     }
 
-    void sync() {
-        Catalog theirs = leader.latest();
-        Catalog own = catalogs.current();
-        if (followers(own).findAny().isPresent() && followers(own).noneMatch(index -> isOf(index, theirs)))
-            throw SluiceException.illegalArgument(
-                    "the leader's bucket holds another cluster than the one that is followed");
-        copiedDefinitions.keySet().removeIf(uuid -> own.byUuid(uuid) == null);
-        if (followers(own).anyMatch(index -> hasSwitched(index, theirs)))
-            node.fibers().sleep(BEFORE_A_SWITCH_MILLIS);
-        List<IndexMetadata> added = theirs.indices().values().stream()
-                .filter(index -> matchesPattern(own, index) && isNew(own, index))
-                .map(index -> followerOf(theirs, index, index.name()))
-                .toList();
-        apply(
-                theirs,
-                catalog -> catalog.withAll(added.stream()
-                        .filter(index -> isNew(
-                                catalog,
-                                Objects.requireNonNull(theirs.byUuid(
-                                        index.requireRegion().peer().uuid()))))
-                        .toList()),
-                ChangeTerms.NONE);
-        coveredVersion = Math.max(coveredVersion, theirs.version());
+    /** When this node's catalog last had all that the leader's had for that follower, or null. Its shards are no fresher than that. */
+    @Nullable
+    Moment currentAsOf(String uuid) {
+        IndexMetadata then = currentIn == null ? null : currentIn.byUuid(uuid);
+        return then != null && then.region() != null && then.region().follows() ? currentAsOf : null;
     }
 
-    /** Makes a change, and brings all followers up to that catalog of the leader with it. */
-    void apply(Catalog theirs, UnaryOperator<Catalog> first, ChangeTerms terms) {
+    /** Why the last try failed, or null. */
+    @Nullable
+    String trouble() {
+        return trouble;
+    }
+
+    /** What it does without for now. */
+    List<String> omissions() {
+        return setAside.values().stream().map(SetAside::why).sorted().toList();
+    }
+
+    /** Returns once this catalog has what the leader's had at some instant after this call. */
+    void sync() {
+        fibers.await(turns.share());
+    }
+
+    /** For a node that only needs to know that it is current. */
+    void watch() {
+        if (!noting(this::look) && (currentAsOf == null || currentAsOf.ageMillis() > LEFT_TO_THE_CONTROLLER_MILLIS))
+            sync();
+    }
+
+    /** For a node that has no need of it. */
+    void rest() {
+        setAside.clear();
+        agreed = List.of();
+        trouble = null;
+    }
+
+    private boolean look() {
+        Moment askedAt = Moment.now(fibers);
+        CatalogObject theirs = leader.latest();
         Catalog own = catalogs.current();
-        // An index may need a set of synonyms.
-        UnaryOperator<Catalog> global = new GlobalMirror(node, leader).changeTo(theirs, own);
-        UnaryOperator<Catalog> change = catalog -> mirrored(first.apply(global.apply(catalog)), theirs);
-        if (!node.fibers().call(() -> change.apply(own).equals(own)))
-            node.fibers().await(catalogs.update(change, terms));
+        if (!agrees(own, theirs)) return false;
+        onCurrent(own, theirs, askedAt);
+        return true;
+    }
+
+    /** @param order is given the leader's catalog and this one, and may be asked more than once */
+    void carryOut(BiFunction<CatalogObject, Catalog, Order> order, ChangeTerms terms) {
+        fibers.await(turns.take(() -> take(order, terms)));
+    }
+
+    private boolean noting(Supplier<Boolean> attempt) {
+        try {
+            return attempt.get();
+        } catch (RuntimeException e) {
+            trouble = "the leader's catalog cannot be taken over: " + e.getMessage();
+            throw e;
+        }
+    }
+
+    private void onCurrent(Catalog own, CatalogObject theirs, Moment askedAt) {
+        if (currentAsOf != null && askedAt.millis() < currentAsOf.millis()) return;
+        currentAsOf = askedAt;
+        currentIn = own;
+        coveredVersion = theirs.catalog().version();
+        trouble = null;
+    }
+
+    private boolean agrees(Catalog own, CatalogObject theirs) {
+        List<Object> pair = List.of(own.version(), theirs.catalog().clusterUuid(), theirs.mark());
+        if (setAside.values().removeIf(each -> each.untilMillis() <= fibers.millis())) agreed = List.of();
+        if (pair.equals(agreed)) return true;
+        MirroredIndices indices = new MirroredIndices(theirs);
+        Set<String> aside = Set.copyOf(setAside.keySet());
+        boolean agrees = fibers.call(() -> indices.apply(own).equals(own)
+                && newIndices(indices, own, aside).isEmpty()
+                && (indices.hasLostItems(own)
+                        || itemsFor(theirs, own, Occasion.ROUTINE, aside).changesNothing()));
+        if (agrees) agreed = pair;
+        return agrees;
+    }
+
+    private List<IndexMetadata> newIndices(MirroredIndices indices, Catalog own, Set<String> aside) {
+        var patterns = own.extensions().following().patterns().values();
+        return patterns.isEmpty()
+                ? List.of()
+                : indices
+                        .newTo(own, name -> patterns.stream().anyMatch(pattern -> host.matches(pattern, name)))
+                        .stream()
+                        .filter(index -> !aside.contains(index.uuid()))
+                        .toList();
+    }
+
+    private static GlobalMirror itemsFor(CatalogObject theirs, Catalog own, Occasion occasion, Set<String> aside) {
+        return new GlobalMirror(theirs, own, occasion, each -> aside.contains(each.key()));
+    }
+
+    private boolean take(BiFunction<CatalogObject, Catalog, Order> orders, ChangeTerms terms) {
+        for (int tries = 1; ; tries++) {
+            // A leader's catalog that is older than what this one had before the read has gone back.
+            Catalog own = catalogs.current();
+            Moment askedAt = Moment.now(fibers);
+            CatalogObject theirs = leader.latest();
+            Order order = orders.apply(theirs, own);
+            try {
+                if (!order.equals(Order.NONE) || !agrees(own, theirs)) store(own, theirs, order, terms);
+                onCurrent(own, theirs, askedAt);
+                return true;
+            } catch (SluiceException e) {
+                if (!e.type().equals(OVERTAKEN) || tries == MOST_TRIES) throw e;
+            }
+        }
+    }
+
+    private void store(Catalog own, CatalogObject theirs, Order order, ChangeTerms terms) {
+        MirroredIndices indices = new MirroredIndices(theirs);
+        if (MirroredIndices.followers(own).anyMatch(indices::hasSwitched)) {
+            fibers.sleep(BEFORE_A_SWITCH_MILLIS);
+            requireAsPlanned(own, catalogs.current());
+        }
+        boolean isOrdered = !order.equals(Order.NONE);
+        // Followers that have what the leader has lost are paused first, since the order makes this cluster forget
+        // that.
+        UnaryOperator<Catalog> prepare = catalog -> isOrdered && indices.hasLostItems(catalog)
+                ? GlobalMirror.disowningLeader(indices.apply(catalog))
+                : catalog;
+        Catalog base = fibers.call(() -> prepare.apply(own));
+        Set<String> aside = Set.copyOf(setAside.keySet());
+        List<IndexMetadata> added = isOrdered
+                ? List.of()
+                : fibers.call(() -> newIndices(indices, indices.apply(base), aside)).stream()
+                        .map(index -> followerOf(theirs.catalog(), index, index.name()))
+                        .toList();
+        UnaryOperator<Catalog> items = indices.hasLostItems(base)
+                ? UnaryOperator.identity()
+                : readItems(base, indices, added.isEmpty() ? order.occasion() : Occasion.START);
+        BiFunction<Catalog, List<IndexMetadata>, Catalog> change = (catalog, adding) -> {
+            requireAsPlanned(own, catalog);
+            Catalog ordered = order.change().apply(items.apply(prepare.apply(catalog)));
+            Catalog cleared = indices.withoutCancelledTargets(ordered);
+            return indices.apply(cleared.withAll(adding.stream()
+                    .filter(index -> MirroredIndices.hasRoomFor(cleared, index.name()))
+                    .toList()));
+        };
+        try {
+            fibers.await(catalogs.update(catalog -> change.apply(catalog, added), terms));
+        } catch (SluiceException e) {
+            if (added.isEmpty() || e.status() >= 500 || e.type().equals(OVERTAKEN)) throw e;
+            // An index that does not fit must not hold up those that follow already, nor others that are new.
+            fibers.await(catalogs.update(catalog -> change.apply(catalog, List.of()), terms));
+            added.forEach(index -> addAlone(index, indices));
+        }
+    }
+
+    private void addAlone(IndexMetadata index, MirroredIndices indices) {
+        Catalog own = catalogs.current();
+        try {
+            fibers.await(catalogs.update(catalog -> {
+                requireAsPlanned(own, catalog);
+                return MirroredIndices.hasRoomFor(catalog, index.name()) ? indices.apply(catalog.with(index)) : catalog;
+            }));
+        } catch (SluiceException e) {
+            if (e.status() >= 500) throw e;
+            putAside(index.requireRegion().peer().uuid(), "[" + index.name() + "] cannot be followed: " + e.reason());
+        }
+    }
+
+    private void putAside(String key, String why) {
+        LOG.warn("{}", why);
+        setAside.put(key, new SetAside(fibers.millis() + SET_ASIDE_MILLIS, why));
+    }
+
+    /** Another node may have taken over a later catalog meanwhile, which this one's must not undo. */
+    private static void requireAsPlanned(Catalog planned, Catalog now) {
+        boolean same = planned.extensions().following().equals(now.extensions().following())
+                && now.indicesNotIn(planned).stream().allMatch(index -> {
+                    IndexMetadata was = planned.byUuid(index.uuid());
+                    return Objects.equals(index.region(), was == null ? null : was.region());
+                });
+        if (!same) throw new SluiceException(503, OVERTAKEN, "other nodes keep changing what this cluster follows");
+    }
+
+    private UnaryOperator<Catalog> readItems(Catalog own, MirroredIndices indices, Occasion occasion) {
+        CatalogObject theirs = indices.leader();
+        Supplier<GlobalMirror> plan = () -> {
+            Set<String> aside = Set.copyOf(setAside.keySet());
+            return fibers.call(() -> itemsFor(theirs, own, occasion, aside));
+        };
+        GlobalMirror wanted = plan.get();
+        List<Attachment> whole = new ArrayList<>();
+        for (Attachment each : wanted.needed()) {
+            try {
+                whole.add(each.readWhole(leader.requests()));
+            } catch (CorruptDataException e) {
+                String why = "the leader's [" + each.name() + "] cannot be read: " + e.getMessage();
+                if (!GlobalMirror.isDispensable(each, theirs.catalog(), own)) throw Region.conflict(why);
+                putAside(each.key(), why);
+            }
+        }
+        GlobalMirror items = whole.size() == wanted.needed().size() ? wanted : plan.get();
+        return catalog -> items.apply(
+                catalog, whole, () -> indices.apply(catalog).indices().values().iterator());
     }
 
     /** A new index that follows that one. Its aliases come with the change that adds it. */
     IndexMetadata followerOf(Catalog theirs, IndexMetadata index, String name) {
         Region region = Region.following(Region.Peer.of(theirs, index, leader.eraOf(index)));
-        return index.copy(
-                        name, Uuids.next(node.fibers().random()), node.fibers().wallMillis())
+        return index.copy(name, Uuids.next(fibers.random()), fibers.wallMillis())
                 .with(index.definition())
                 .withAliases(Json.object())
                 .with(region);
-    }
-
-    /** Why the leader's index cannot be followed, or null if it can. */
-    static @Nullable String objectionTo(IndexMetadata index) {
-        if (index.definition().damage() != null) return index.definition().damage();
-        boolean leads = index.region() == null || index.region().role() == Region.Role.LEADING;
-        return leads ? null : "[" + index.name() + "] does not lead in the other region";
-    }
-
-    private boolean matchesPattern(Catalog own, IndexMetadata theirs) {
-        return own.extensions().following().patterns().values().stream()
-                .anyMatch(pattern -> host.matches(pattern, theirs.name()));
-    }
-
-    private static boolean isNew(Catalog own, IndexMetadata theirs) {
-        return !own.indices().containsKey(theirs.name())
-                && own.byAlias(theirs.name()).isEmpty()
-                && objectionTo(theirs) == null
-                && Region.pairedWith(theirs.uuid(), own) == null;
-    }
-
-    private static boolean isOf(IndexMetadata follower, Catalog theirs) {
-        return follower.requireRegion().peer().cluster().equals(theirs.clusterUuid());
-    }
-
-    private static boolean hasSwitched(IndexMetadata follower, Catalog theirs) {
-        String uuid = follower.requireRegion().peer().uuid();
-        return follower.requireRegion().filling() && theirs.byUuid(uuid) != null && theirs.rebuildInto(uuid) == null;
-    }
-
-    private static Catalog mirrored(Catalog own, Catalog theirs) {
-        Predicate<IndexMetadata> isBehind = index ->
-                index.region() != null && isOf(index, theirs) && index.region().leaderVersion() < theirs.version();
-        Catalog next = changing(own, followers(own).filter(isBehind), index -> mirrored(index, own, theirs));
-        return changing(
-                next,
-                next.indices().values().stream()
-                        .filter(isBehind)
-                        .filter(index -> index.requireRegion().standsStill()),
-                index -> withoutMovedAliases(index, next, theirs));
-    }
-
-    private static Catalog changing(Catalog own, Stream<IndexMetadata> indices, UnaryOperator<IndexMetadata> change) {
-        return own.withAll(indices.map(change)
-                .filter(index -> !index.equals(own.byUuid(index.uuid())))
-                .toList());
-    }
-
-    /** An alias that the leader has moved to another followed index would otherwise lead to both. */
-    private static IndexMetadata withoutMovedAliases(IndexMetadata index, Catalog own, Catalog theirs) {
-        IndexMetadata source = theirs.byUuid(index.requireRegion().peer().uuid());
-        List<String> moved = index.aliases()
-                .propertyStream()
-                .map(Map.Entry::getKey)
-                .filter(alias -> source == null || !source.aliases().has(alias))
-                .filter(alias ->
-                        followers(own).anyMatch(other -> other.aliases().has(alias)))
-                .toList();
-        return moved.isEmpty()
-                ? index
-                : index.withAliases(index.aliases().deepCopy().remove(moved));
-    }
-
-    /** One that is the same keeps its version, or two clusters that follow each other would never stop writing their catalogs. */
-    private static IndexMetadata mirrored(IndexMetadata index, Catalog own, Catalog theirs) {
-        Region region = index.requireRegion();
-        IndexMetadata source = theirs.byUuid(region.peer().uuid());
-        if (source == null)
-            return paused(index, "[" + region.peer().name() + "] has been deleted in the leader's region");
-        if (source.definition().damage() != null) return index;
-        Region there = source.region();
-        boolean isFencedByIt = there != null
-                && there.role() == Region.Role.FENCED
-                && there.peer().uuid().equals(index.uuid());
-        if (there != null && there.role() == Region.Role.OPENING) return index;
-        if (there != null && !there.leads() && !isFencedByIt)
-            return paused(index, Objects.requireNonNull(objectionTo(source)));
-        if (there != null && there.era() >= region.era())
-            region = Region.following(Region.Peer.of(theirs, source, there.era()));
-        ObjectNode aliases = source.aliases().deepCopy();
-        aliases.remove(own.indices().keySet());
-        boolean filling = theirs.rebuildInto(source.uuid()) != null;
-        boolean redefined = source.mappingVersion() > index.mappingVersion();
-        if (!redefined
-                && aliases.equals(index.aliases())
-                && filling == region.filling()
-                && region.equals(index.region())) return index;
-        return index.with(index.shards(), index.replicas(), source.refreshMillis())
-                .with(redefined ? source.definition() : index.definition())
-                .withAliases(aliases)
-                .with(region.mirroring(theirs.version(), filling));
-    }
-
-    /** It keeps its documents, since the deletion may be the mistake that it is there for. */
-    private static IndexMetadata paused(IndexMetadata index, String reason) {
-        return index.with(index.requireRegion().as(Region.Role.PAUSED, reason));
-    }
-
-    /** Any thread may ask. */
-    boolean hasVersion(String uuid, long mappingVersion) {
-        IndexMetadata index = catalogs.current().byUuid(uuid);
-        return index != null && index.mappingVersion() >= mappingVersion;
-    }
-
-    boolean knowsDefinition(String uuid, Definition.Id id) {
-        IndexMetadata index = catalogs.current().byUuid(uuid);
-        return index != null
-                && (index.definition().id().equals(id)
-                        || copiedDefinitions.getOrDefault(uuid, Set.of()).contains(id));
-    }
-
-    /** A log record may name one that the leader had only between two reads of its catalog. Cleanup keeps it once the catalog has a later one. */
-    void copyDefinition(String uuid, Definition.Id id) {
-        if (!hasVersion(uuid, id.version())) sync();
-        IndexMetadata index = catalogs.current().byUuid(uuid);
-        if (index == null || !hasVersion(uuid, id.version()) || knowsDefinition(uuid, id)) return;
-        long deadline = node.now() + SafetyTimes.REQUEST_DEADLINE;
-        BooleanSupplier inTime = () -> node.now() < deadline;
-        BlobStore.Blob theirs = leader.bucket()
-                .requests(Priority.URGENT, inTime)
-                .get(Keys.definition(index.requireRegion().peer().uuid(), id.version(), id.tag()));
-        if (theirs == null || !Definition.decode(theirs.bytes()).id().equals(id)) return;
-        node.bucket()
-                .requests(Priority.URGENT, inTime)
-                .putWhole(Keys.definition(uuid, id.version(), id.tag()), BlobStore.Body.of(theirs.bytes()));
-        copiedDefinitions.computeIfAbsent(uuid, _ -> new HashSet<>()).add(id);
     }
 }

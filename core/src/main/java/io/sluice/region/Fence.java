@@ -38,15 +38,23 @@ final class Fence {
     private final long standsAt;
 
     /** The catalog there has the fence already. */
-    Fence(NodeContext node, Bucket bucket, BooleanSupplier wanted) {
+    Fence(NodeContext node, Leader leader, BooleanSupplier wanted) {
+        Bucket bucket = leader.bucket();
         this.node = node;
         this.standsAt = node.now() + SafetyTimes.FENCE_STANDS;
         this.requests = bucket.requests(Priority.URGENT, wanted);
-        this.takeover = new Takeover(node.fibers(), bucket, node.logBytes() / 2, Passes.USUAL, this::withoutWitnesses);
+        this.takeover = new Takeover(
+                node.fibers(), bucket, node.logBytes() / 2, Passes.USUAL, this::withoutWitnesses, leader::format);
     }
 
     /** The catalog in which the index is fenced. A rebuild's switch would move its aliases to an index that is not. */
     static Catalog closing(Catalog catalog, IndexMetadata index, Region.Peer successor) {
+        Region region = index.region();
+        // A step of an earlier try may come late, and its fence could be lifted.
+        if (region != null
+                && region.role() == Region.Role.FENCED
+                && region.peer().uuid().equals(successor.uuid())
+                && region.peer().era() >= successor.era()) return catalog;
         Rebuild rebuild = catalog.rebuildFrom(index.uuid());
         return (rebuild == null ? catalog : Rebuild.cancelled(catalog, rebuild.job()))
                 .with(index.with(Region.fenced(index.region(), successor)));
@@ -58,8 +66,11 @@ final class Fence {
         return sealed.testimony() == null ? 0 : sealed.testimony().storedSlots();
     }
 
-    /** For an index that is fenced in the catalog. Returns each shard's last write, which no later one can follow. */
-    List<Long> endWrites(List<ShardId> shards) {
+    /** The term of a shard's last checkpoint, and its last write, which no later one can follow. */
+    record End(long term, long seqNo) {}
+
+    /** For indices that are fenced in the catalog. */
+    List<End> endWrites(List<ShardId> shards) {
         // All terms are noted first, or the later shards' successors would be sealed in their turn.
         Map<ShardId, Owner> owners = new HashMap<>();
         node.fibers().map(shards, AT_ONCE, shard -> {
@@ -70,8 +81,8 @@ final class Fence {
         return node.fibers().map(shards, AT_ONCE, shard -> {
             Owner owner = owners.get(shard);
             return owner == null || owner.isTombstone()
-                    ? -1
-                    : lastSeqNo(takeover.depose(shard, owner, new Watch(shard)));
+                    ? new End(0, -1)
+                    : endOf(takeover.depose(shard, owner, new Watch(shard)));
         });
     }
 
@@ -80,7 +91,7 @@ final class Fence {
         if (node.now() < standsAt) node.fibers().sleep(standsAt - node.now());
     }
 
-    private long lastSeqNo(Takeover.Remains remains) {
+    private End endOf(Takeover.Remains remains) {
         Pointer checkpoint = remains.checkpoint();
         AtomicLong last = new AtomicLong(-1);
         remains.log()
@@ -93,12 +104,10 @@ final class Fence {
                                                 .orElse(-1)),
                                 Math::max),
                         () -> {});
-        if (checkpoint == null) return last.get();
+        if (checkpoint == null) return new End(0, last.get());
         Extent place = checkpoint.manifest();
-        return Math.max(
-                last.get(),
-                Manifest.decode(requests.read(place.key(), place.offset(), checkpoint.manifestLength()))
-                        .maxSeqNo());
+        Manifest manifest = Manifest.decode(requests.read(place.key(), place.offset(), checkpoint.manifestLength()));
+        return new End(checkpoint.id().term(), Math.max(last.get(), manifest.maxSeqNo()));
     }
 
     /** Looks whether the shard has failed over meanwhile. */
@@ -111,7 +120,6 @@ final class Fence {
 
         @Override
         public long heardTerm() {
-
             Stored<Owner> stored = Stored.owner(requests, shard);
             return stored == null ? 0 : stored.value().term();
         }

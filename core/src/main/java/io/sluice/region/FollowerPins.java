@@ -38,7 +38,7 @@ final class FollowerPins {
     }
 
     void renewIfDue(Catalog own) {
-        List<IndexMetadata> followers = CatalogMirror.followers(own).toList();
+        List<IndexMetadata> followers = MirroredIndices.followers(own).toList();
         List<String> uuids = followers.stream().map(IndexMetadata::uuid).toList();
         if (uuids.equals(pinned) && (uuids.isEmpty() || node.now() - renewedAt < node.cleanupGraceMillis())) return;
         Map<String, Long> keepingUp = positions.of(followers).stream()
@@ -49,8 +49,7 @@ final class FollowerPins {
         List<Pin> pins = followers.stream()
                 .map(index -> pinFor(index, suffix, keepingUp.getOrDefault(index.uuid(), 0L) < index.shards()))
                 .toList();
-        var _ = leader.latest();
-        leader.update(theirs -> {
+        leader.update(leader.latest().catalog().clusterUuid(), theirs -> {
             CatalogExtensions next = theirs.extensions()
                     .withoutPins(theirs.extensions().pins().stream()
                             .filter(pin -> pin.holder().startsWith(Region.PIN_HOLDER)

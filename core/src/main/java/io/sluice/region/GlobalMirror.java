@@ -1,82 +1,201 @@
 package io.sluice.region;
 
 import io.sluice.binary.Crc32c;
-import io.sluice.blob.Priority;
-import io.sluice.blob.Requests;
+import io.sluice.binary.Formats;
 import io.sluice.catalog.Attachment;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.Following;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.OwedFence;
+import io.sluice.catalog.Region;
 import io.sluice.catalog.StoredScripts;
 import io.sluice.catalog.StoredTemplates;
 import io.sluice.catalog.SynonymSets;
-import io.sluice.replication.message.NodeContext;
-import io.sluice.runtime.SafetyTimes;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
- * Takes over the leader's scripts, templates and attachments, on which searches of its indices depend. Only what has changed there since the
- * last look is applied, so this cluster's own stay. What the leader took from here is not taken back, since it may have changed here since. For
- * fibers only.
+ * What one catalog of the leader makes of this cluster's scripts, templates and attachments, its <i>items</i>. Only what has changed there since
+ * the last look is applied, so this cluster's own stay. What the leader took from here is not taken back, since it may have changed here since.
+ * If both have changed an item, both come to the same winner.
  */
-record GlobalMirror(NodeContext node, Leader leader) {
-    /** Reads the attachments that the change needs. The change does nothing if another node has made one since that catalog. */
-    UnaryOperator<Catalog> changeTo(Catalog theirs, Catalog own) {
-        SortedMap<String, Long> taken = own.extensions().following().taken();
-        SortedMap<String, Long> offered = node.fibers().call(() -> fingerprints(theirs));
-        if (offered.equals(taken)) return UnaryOperator.identity();
-        Map<String, String> theirSources = theirs.extensions().following().sources();
-        Set<String> changed = Stream.concat(offered.keySet().stream(), taken.keySet().stream())
-                .filter(key -> !Objects.equals(offered.get(key), taken.get(key)))
-                .filter(key -> !own.clusterUuid().equals(theirSources.get(key)))
-                .collect(Collectors.toSet());
-        long deadline = node.now() + SafetyTimes.REQUEST_DEADLINE;
-        Requests requests = leader.bucket().requests(Priority.URGENT, () -> node.now() < deadline);
-        List<Attachment> attached = theirs.extensions().attachments().stream()
+final class GlobalMirror {
+    enum Occasion {
+        ROUTINE,
+        /** An index begins to follow. */
+        START,
+        /** A fenced index begins to follow, so what this cluster has changed since it lost the lead is dropped. */
+        FOLLOWING_BACK
+    }
+
+    /** Whose change of an item counts. The order rises. */
+    private enum Standing {
+        NONE,
+        LEADER,
+        /** It has taken the lead of an index, and the other region has not followed that yet. */
+        SUCCESSOR
+    }
+
+    private final CatalogObject leader;
+    private final Catalog theirs;
+    private final Following ours;
+    private final Following others;
+    private final SortedMap<String, Long> present;
+    private final SortedMap<String, Long> offered;
+
+    /** The keys of the items to replace or delete, and of those that stay although the leader has changed them. */
+    private final Set<String> changed = new TreeSet<>();
+
+    private final Set<String> kept = new TreeSet<>();
+
+    /** @param isUnreadable such an attachment is left as it is, to be tried again */
+    GlobalMirror(CatalogObject leader, Catalog own, Occasion occasion, Predicate<Attachment> isUnreadable) {
+        this.leader = leader;
+        this.theirs = leader.catalog();
+        this.ours = own.extensions().following();
+        this.others = theirs.extensions().following();
+        this.present = fingerprints(own);
+        this.offered = fingerprints(theirs);
+        Set<String> keys = new TreeSet<>(offered.keySet());
+        keys.addAll(ours.taken().keySet());
+        if (occasion == Occasion.FOLLOWING_BACK) keys.addAll(others.taken().keySet());
+        for (Attachment each : theirs.extensions().attachments()) {
+            if (!isUnreadable.test(each)) continue;
+            keys.remove(Following.keyOf(each));
+            offered.compute(Following.keyOf(each), (key, _) -> ours.taken().get(key));
+        }
+        if (occasion == Occasion.FOLLOWING_BACK)
+            keys.stream().filter(key -> !isSame(key, own)).forEach(changed::add);
+        else sortOut(keys, own, occasion == Occasion.START);
+    }
+
+    private void sortOut(Set<String> keys, Catalog own, boolean starts) {
+        keys.removeIf(key -> Objects.equals(offered.get(key), ours.taken().get(key))
+                || (own.clusterUuid().equals(others.sources().get(key))
+                        && (Region.followsAnything(theirs) || isSame(key, own))));
+        if (keys.isEmpty()) return;
+        boolean imports = starts || importsFrom(own, theirs);
+        Standing mine = standingOf(own, theirs, importsFrom(theirs, own));
+        Standing other = standingOf(theirs, own, imports);
+        boolean wins = mine != other
+                ? mine.compareTo(other) > 0
+                : Region.followsAnything(theirs) && own.clusterUuid().compareTo(theirs.clusterUuid()) > 0;
+        // No index here depends on the old region, whose changes are left behind with its writes.
+        boolean takesOnlyNew = mine == Standing.SUCCESSOR && !imports;
+        for (String key : keys) {
+            boolean stays = present.containsKey(key)
+                    && (takesOnlyNew || (isContested(key) && (wins || !offered.containsKey(key))));
+            (stays ? kept : changed).add(key);
+        }
+    }
+
+    /** Whether this cluster's version neither came from that leader nor has been seen there. */
+    private boolean isContested(String key) {
+        return !theirs.clusterUuid().equals(ours.sources().get(key))
+                && !Objects.equals(others.taken().get(key), present.get(key));
+    }
+
+    /** An attachment has another tag in each cluster. */
+    private boolean isSame(String key, Catalog own) {
+        return Objects.equals(offered.get(key), present.get(key))
+                || (own.clusterUuid().equals(others.sources().get(key))
+                        && Objects.equals(others.taken().get(key), present.get(key)))
+                || (theirs.clusterUuid().equals(ours.sources().get(key))
+                        && Objects.equals(ours.taken().get(key), offered.get(key)));
+    }
+
+    private static boolean importsFrom(Catalog follower, Catalog other) {
+        return MirroredIndices.followers(follower)
+                .anyMatch(index -> index.requireRegion().peer().cluster().equals(other.clusterUuid()));
+    }
+
+    private static Standing standingOf(Catalog one, Catalog other, boolean isFollowed) {
+        boolean hasSucceeded = !OwedFence.allOf(one).isEmpty()
+                || one.indices().values().stream()
+                        .filter(index ->
+                                index.region() != null && index.region().leads())
+                        .map(index -> Region.pairedWith(index.uuid(), other))
+                        .anyMatch(old -> old == null || !old.isImported());
+        return hasSucceeded ? Standing.SUCCESSOR : isFollowed ? Standing.LEADER : Standing.NONE;
+    }
+
+    /** The catalog in which all items count as this cluster's own, for a fresh start with a leader that has lost some. */
+    static Catalog disowningLeader(Catalog own) {
+        return own.with(
+                own.extensions().with(own.extensions().following().having(new TreeMap<>(), new TreeMap<>(), null)));
+    }
+
+    boolean changesNothing() {
+        return changed.isEmpty() && offered.equals(ours.taken());
+    }
+
+    /** The leader's attachments that {@link #apply} needs whole. */
+    List<Attachment> needed() {
+        return theirs.extensions().attachments().stream()
                 .filter(each -> changed.contains(Following.keyOf(each)))
-                .map(each -> each.readWhole(requests))
                 .toList();
-        return catalog -> {
-            Following following = catalog.extensions().following();
-            if (!following.taken().equals(taken)) return catalog;
-            SortedMap<String, String> sources = new TreeMap<>(following.sources());
-            changed.forEach(key -> sources.put(key, theirs.clusterUuid()));
-            // A deletion needs its note only while the leader's last look may still list the item.
-            sources.keySet()
-                    .removeIf(key -> !offered.containsKey(key)
-                            && !taken.containsKey(key)
-                            && !theirs.extensions().following().taken().containsKey(key));
-            return catalog.with(new StoredScripts(merged(
-                            catalog.scripts().sources(),
-                            theirs.scripts().sources(),
-                            id -> changed.contains(Following.keyOfScript(id)))))
-                    .with(new StoredTemplates(merged(
-                            catalog.templates().bodies(),
-                            theirs.templates().bodies(),
-                            name -> changed.contains(Following.keyOf(name)))))
-                    .with(catalog.extensions()
-                            .detaching(each -> changed.contains(Following.keyOf(each))
-                                    && !offered.containsKey(Following.keyOf(each))
-                                    && !isInUse(each, catalog))
-                            .attaching(attached)
-                            .with(new Following(following.patterns(), offered, sources)));
+    }
+
+    /** Whether no search here could be answered wrongly for the lack of that one of the leader's. */
+    static boolean isDispensable(Attachment attachment, Catalog theirs, Catalog own) {
+        return switch (attachment.kind()) {
+            case SynonymSets.STAGED -> true;
+            case SynonymSets.KIND ->
+                SynonymSets.usersOf(attachment.name(), theirs).isEmpty();
+            default -> own.extensions().attachment(attachment.kind(), attachment.name()) == null;
         };
     }
 
-    /** An index of this cluster's own may have come to use a set of synonyms. */
-    private static boolean isInUse(Attachment attachment, Catalog catalog) {
-        return catalog.indices().values().stream()
-                .anyMatch(index -> !index.isImported()
-                        && SynonymSets.usedBy(index, catalog).contains(attachment));
+    /** @param users this cluster's indices as they will be. One that does not follow may name what the leader has deleted */
+    Catalog apply(Catalog own, List<Attachment> whole, Iterable<IndexMetadata> users) {
+        if (changesNothing()) return own;
+        Set<String> replaced = new TreeSet<>(changed);
+        Set<String> used = namedBy(users, own);
+        replaced.removeIf(key -> !offered.containsKey(key) && used.contains(key));
+        SortedMap<String, String> sources = new TreeMap<>(ours.sources());
+        sources.keySet().removeAll(kept);
+        sources.keySet().removeAll(changed);
+        replaced.forEach(key -> sources.put(key, theirs.clusterUuid()));
+        // A deletion needs its note only while the leader's last look may still list the item.
+        sources.keySet()
+                .removeIf(key -> !offered.containsKey(key)
+                        && !ours.taken().containsKey(key)
+                        && !others.taken().containsKey(key));
+        Following.LeaderState from = Formats.atLevel(Formats.LINEAGE_LEVEL)
+                ? new Following.LeaderState(theirs.clusterUuid(), leader.mark())
+                : null;
+        return own.with(new StoredScripts(merged(
+                        own.scripts().sources(),
+                        theirs.scripts().sources(),
+                        id -> replaced.contains(Following.keyOfScript(id)))))
+                .with(new StoredTemplates(merged(
+                        own.templates().bodies(),
+                        theirs.templates().bodies(),
+                        name -> replaced.contains(Following.keyOf(name)))))
+                .with(own.extensions()
+                        .detaching(each -> replaced.contains(Following.keyOf(each)))
+                        .attaching(whole)
+                        .with(own.extensions().following().having(offered, sources, from)));
+    }
+
+    private static Set<String> namedBy(Iterable<IndexMetadata> indices, Catalog own) {
+        Set<String> keys = new HashSet<>();
+        for (IndexMetadata index : indices) {
+            if (index.definition().damage() != null) continue;
+            SynonymSets.usedBy(index, own).forEach(set -> keys.add(Following.keyOf(set)));
+            keys.add(Following.keyOf(new StoredTemplates.TemplateName(
+                    StoredTemplates.TemplateKind.SEARCH_PIPELINE,
+                    index.settings().path("search").path("default_pipeline").asText())));
+        }
+        return keys;
     }
 
     private static <K> SortedMap<K, String> merged(

@@ -1,6 +1,10 @@
 package io.sluice.region;
 
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Region;
+import io.sluice.error.SluiceException;
 import io.sluice.format.LogSlot;
+import io.sluice.id.Ancestry;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.Eras;
 import io.sluice.id.ShardId;
@@ -37,6 +41,12 @@ final class Importer implements Primary {
     /** While it is behind the leader's checkpoints, its tail could otherwise grow for hours. */
     private static final int MOST_TAIL_FILES_WHILE_BEHIND = 32;
 
+    /** A stored instant that is late by less is left as it is, since each correction is a checkpoint. */
+    private static final long CLOCK_SLACK_MILLIS = 1_000;
+
+    /** A leader publishes each write within 30 s, however seldom it refreshes. */
+    private static final long NEXT_CHECKPOINT_MILLIS = 45_000;
+
     /** A commit point whose files are held on the disk. */
     private record Held(CommitPoint commitPoint, Runnable release) {}
 
@@ -52,6 +62,7 @@ final class Importer implements Primary {
     private final Signal wake;
     private final Tail tail = new Tail();
     private final MergeReceipts receipts;
+    private final Admission admission;
     private final AtomicReference<@Nullable Arrival> arrived = new AtomicReference<>();
     private volatile @Nullable ImportFolder folder;
     private volatile Held offered;
@@ -59,6 +70,9 @@ final class Importer implements Primary {
     private volatile boolean stopped;
     private long offeredAt;
     private long tailFiles;
+
+    /** When the offer's {@link Imported#completeAtMillis} was last read off the wall clock, or taken over. */
+    private Moment stampedAt;
 
     /** It blocks. */
     Importer(
@@ -80,6 +94,8 @@ final class Importer implements Primary {
         this.wake = new Signal(node.fibers());
         this.receipts = new MergeReceipts(node.fibers());
         this.offered = hold(startFrom(base));
+        this.admission = new Admission(importers, this);
+        this.stampedAt = Moment.now(node.fibers());
     }
 
     /** The term must publish something before it reads the leader, which may be out of reach. What another era left proves nothing. */
@@ -88,7 +104,8 @@ final class Importer implements Primary {
         Imported old = start.imported();
         long era = Eras.of(term);
         if (old == null)
-            return start.with(new Imported(era, CheckpointId.NONE, List.of(), 0, start.maxSeqNo(), 0, base == null));
+            return start.with(new Imported(
+                    era, CheckpointId.NONE, List.of(), 0, start.maxSeqNo(), 0, base == null, Ancestry.UNKNOWN));
         if (old.era() == era) return start;
         return start.with(new Imported(
                 era,
@@ -97,7 +114,8 @@ final class Importer implements Primary {
                 old.lastRecord(),
                 old.lastSeqNo(),
                 old.completeAtMillis(),
-                old.blank()));
+                old.blank(),
+                Ancestry.UNKNOWN));
     }
 
     ShardId shard() {
@@ -110,6 +128,10 @@ final class Importer implements Primary {
 
     Tail tail() {
         return tail;
+    }
+
+    Admission admission() {
+        return admission;
     }
 
     ShardStorage openFolder() {
@@ -153,36 +175,42 @@ final class Importer implements Primary {
             if (arrival != null && arrival.id().isAfter(imported().origin()))
                 offer(arrival.id(), arrival.held().commitPoint());
             else if (isTailDue()) offer(imported().origin(), offered.commitPoint());
+            else correctStamp();
         } finally {
             if (arrival != null) node.fibers().offload(arrival.held().release());
         }
+        admission.review();
         Copy copy = importers.copyOf(this);
         ImportFolder files = folder;
         if (copy != null && files != null && copy.hasRecentProof())
             receipts.report(copy.pendingMerges(), files::hasAdmitted, () -> importers.toLeader(() -> !stopped));
     }
 
-    private Imported imported() {
+    Imported imported() {
         return Objects.requireNonNull(offered.commitPoint().imported());
     }
 
     private boolean isTailDue() {
         Imported now = imported();
-        if (!now.hasOrigin() || !tail.goesOnFrom(now.lastRecord()) || node.now() - offeredAt < TAIL_EVERY_MILLIS)
-            return false;
+        long leadersTerm = now.origin().term();
+        if (!admission.covers(leadersTerm)
+                || !tail.goesOnFrom(leadersTerm, now.lastRecord())
+                || node.now() - offeredAt < TAIL_EVERY_MILLIS) return false;
         Copy copy = importers.copyOf(this);
         return now.tail().size() < MOST_TAIL_FILES_WHILE_BEHIND || (copy != null && copy.hasRecentProof());
     }
 
-    /** The earlier tail's files stay for as long as they have records that the checkpoint lacks. */
+    /** The earlier tail's files stay for as long as they have records that the checkpoint lacks. A later term has all of them that count. */
     private void offer(CheckpointId origin, CommitPoint content) {
         Imported old = imported();
+        long author = admission.authorOf(origin);
         long covered = importers.host().lastRecordIn(content);
-        List<Imported.TailFile> parts = new ArrayList<>(old.hasOrigin() ? old.tail() : List.of());
+        List<Imported.TailFile> parts = new ArrayList<>(old.origin().term() == origin.term() ? old.tail() : List.of());
         parts.removeIf(part -> part.lastRecord() <= covered);
         long lastRecord = parts.isEmpty() ? covered : old.lastRecord();
         long lastSeqNo = Math.max(content.maxSeqNo(), parts.isEmpty() ? -1 : old.lastSeqNo());
-        List<byte[]> records = tail.after(lastRecord, definition -> importers.hasDefinition(this, definition));
+        List<byte[]> records =
+                tail.after(origin.term(), lastRecord, definition -> importers.hasDefinition(this, definition));
         offeredAt = node.now();
         if (records.isEmpty() && origin.equals(old.origin())) return;
         String name = term + "-" + tailFiles++ + ".tail";
@@ -198,13 +226,25 @@ final class Importer implements Primary {
                         new Imported.TailFile(node.fibers().call(() -> Tail.write(name, items, storage)), lastRecord));
             }
             long completeAt = completeAtMillis(origin, lastSeqNo, old.completeAtMillis());
-            CommitPoint next = content.with(
-                    new Imported(old.era(), origin, List.copyOf(parts), lastRecord, lastSeqNo, completeAt, false));
-            node.fibers().perform(() -> replaceOffer(next));
+            publish(content.with(new Imported(
+                    old.era(), origin, List.copyOf(parts), lastRecord, lastSeqNo, completeAt, false, author)));
         } finally {
             node.fibers().offload(release);
         }
+    }
+
+    private void publish(CommitPoint next) {
+        stampedAt = Moment.now(node.fibers());
+        node.fibers().perform(() -> replaceOffer(next));
         link.publishSoon();
+    }
+
+    /** An instant that was read off a clock which was ahead must not stay in the bucket, where nothing would show that. */
+    private void correctStamp() {
+        Imported now = imported();
+        long completeAt = completeAtMillis(now.origin(), now.lastSeqNo(), now.completeAtMillis());
+        if (completeAt < now.completeAtMillis() - CLOCK_SLACK_MILLIS)
+            publish(offered.commitPoint().with(now.withCompleteAt(completeAt)));
     }
 
     private long lastSeqNoIn(List<byte[]> records) {
@@ -215,12 +255,21 @@ final class Importer implements Primary {
                 .orElse(-1);
     }
 
-    /** The instant up to which that content has every acknowledged write, or the one known so far if that is later. */
-    long completeAtMillis(CheckpointId origin, long lastSeqNo, long known) {
+    /**
+     * The instant up to which that content has every acknowledged write, by the wall clock as it is set now, or 0. Writes to its aliases may
+     * have gone elsewhere since the leader's catalog was last seen.
+     *
+     * @param stored what an earlier reading gave
+     */
+    long completeAtMillis(CheckpointId origin, long lastSeqNo, long stored) {
         Copy copy = importers.copyOf(this);
         Moment complete = copy == null ? null : copy.completeAsOf(origin, lastSeqNo);
-        if (complete == null || Freshness.isUnknown(complete.ageMillis())) return known;
-        return Math.max(known, node.fibers().wallMillis() - complete.ageMillis());
+        Moment mirrored = importers.mirror().currentAsOf(shard.indexUuid());
+        long now = node.fibers().wallMillis();
+        if (complete != null && mirrored != null && !Freshness.isUnknown(complete.ageMillis()))
+            return Math.max(0, now - complete.orEarlier(mirrored).ageMillis());
+        long setBack = Math.max(0, (node.now() - stampedAt.millis()) - (now - stampedAt.wallMillis()));
+        return stored - setBack > now + CLOCK_SLACK_MILLIS ? 0 : Math.clamp(stored - setBack, 0, Math.max(0, now));
     }
 
     private synchronized void replaceOffer(CommitPoint next) throws IOException {
@@ -246,7 +295,38 @@ final class Importer implements Primary {
     @Override
     public @Nullable LeaderProof leaderProof() {
         Copy copy = importers.copyOf(this);
-        return copy == null ? null : copy.asLeaderProof();
+        LeaderProof proof = copy == null ? null : copy.asLeaderProof();
+        Moment mirrored = importers.mirror().currentAsOf(shard.indexUuid());
+        // A name may have left the index, or a script changed, while its shards are as fresh as ever.
+        return proof == null || mirrored == null
+                ? null
+                : new LeaderProof(proof.checkpoint(), Math.max(proof.ageMillis(), mirrored.ageMillis()));
+    }
+
+    /** A copy of the shard does without the tail. One that the leader no longer feeds is all that there is, and is copied as it is. */
+    @Override
+    public void awaitLeadersWrites() {
+        for (long askedAt = node.now(); ; node.fibers().sleep(TICK_MILLIS)) {
+            IndexMetadata index = importers.indexOf(this);
+            if (stopped || index == null || !index.isImported() || imported().blank())
+                throw new CancellationException("it has nothing to offer");
+            Region region = index.requireRegion();
+            CommitPoint content = offered.commitPoint();
+            boolean isPart = node.host().lacksCopies(shard, content.maxSeqNo());
+            if (region.isPausedByOperator()) throw lacksWrites(index, "it is paused. Resume it first");
+            if (!region.follows() && isPart) throw lacksWrites(index, "the last copies of its rebuild never arrived");
+            if (!region.follows()) return;
+            Copy copy = importers.copyOf(this);
+            Moment complete = copy == null ? null : copy.completeAsOf(imported().origin(), content.maxSeqNo());
+            if (complete != null && complete.millis() >= askedAt) return;
+            String outage = importers.leader().outage();
+            if (node.now() - askedAt > (outage == null ? NEXT_CHECKPOINT_MILLIS : Freshness.LIMIT_MILLIS))
+                throw lacksWrites(index, Objects.requireNonNullElse(outage, "it is too far behind"));
+        }
+    }
+
+    private static SluiceException lacksWrites(IndexMetadata index, String why) {
+        return Region.conflict("[" + index.name() + "] may lack writes that its leader has acknowledged, since " + why);
     }
 
     /** Only a fenced primary can have left any, and the new leader has them or has done without. */

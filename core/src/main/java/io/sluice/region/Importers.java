@@ -6,6 +6,7 @@ import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Region;
+import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.replication.follow.Copy;
 import io.sluice.replication.follow.Follower;
@@ -35,6 +36,7 @@ final class Importers {
     private final RegionHost host;
     private final Leader leader;
     private final CatalogMirror mirror;
+    private final DefinitionCopies definitions;
     private final Function<ShardId, @Nullable Copy> ownCopies;
 
     /** By the leader's shard. Workers read it too. */
@@ -54,6 +56,7 @@ final class Importers {
         this.host = host;
         this.leader = leader;
         this.mirror = mirror;
+        this.definitions = new DefinitionCopies(node, catalogs, leader, mirror);
         this.ownCopies = ownCopies;
     }
 
@@ -65,13 +68,41 @@ final class Importers {
         return host;
     }
 
+    Leader leader() {
+        return leader;
+    }
+
+    CatalogMirror mirror() {
+        return mirror;
+    }
+
+    boolean followAnything() {
+        return running.values().stream().anyMatch(this::isFollowing);
+    }
+
+    /** Pauses its index, if that still follows in that era. */
+    void pause(Importer importer, long era, String why) {
+        node.fibers().await(catalogs.update(catalog -> {
+            IndexMetadata index = catalog.byUuid(importer.shard().indexUuid());
+            Region region = index == null ? null : index.region();
+            return index != null && region != null && region.follows() && region.era() == era
+                    ? catalog.with(MirroredIndices.paused(index, why))
+                    : catalog;
+        }));
+    }
+
     void add(Importer importer) {
         running.put(importer.source(), importer);
         if (!leader.isGiven()) return;
         if (follower == null) follower = Follower.ofLeader(node.inBucket(leader.bucket(), new Host()));
         // One that is still open belongs to an earlier importer.
         follower.drop(importer.source());
-        if (isFollowing(importer)) follower.add(importer.source());
+        if (!isFollowing(importer)) return;
+        follower.add(importer.source());
+        // Its first proof need not wait for the next routine look, which also reports any failure.
+        if (mirror.currentAsOf(importer.shard().indexUuid()) == null) {
+            var _ = node.fibers().run(mirror::watch);
+        }
     }
 
     void remove(Importer importer) {
@@ -88,8 +119,13 @@ final class Importers {
                 .collect(Collectors.toCollection(TreeSet::new)));
     }
 
+    @Nullable
+    IndexMetadata indexOf(Importer importer) {
+        return catalogs.current().byUuid(importer.shard().indexUuid());
+    }
+
     private boolean isFollowing(Importer importer) {
-        IndexMetadata index = catalogs.current().byUuid(importer.shard().indexUuid());
+        IndexMetadata index = indexOf(importer);
         return index != null && index.region() != null && index.region().follows();
     }
 
@@ -120,9 +156,9 @@ final class Importers {
     /** Whether this region's bucket has the definition, or has been given it just now. */
     boolean hasDefinition(Importer importer, Definition.Id id) {
         String uuid = importer.shard().indexUuid();
-        if (mirror.knowsDefinition(uuid, id)) return true;
-        node.fibers().waitFor(node.fibers().run(() -> mirror.copyDefinition(uuid, id)), DEFINITION_PATIENCE_MILLIS);
-        return mirror.knowsDefinition(uuid, id);
+        if (definitions.has(uuid, id)) return true;
+        node.fibers().waitFor(node.fibers().run(() -> definitions.copy(uuid, id)), DEFINITION_PATIENCE_MILLIS);
+        return definitions.has(uuid, id);
     }
 
     /** It is asked about the leader's shards. */
@@ -141,10 +177,15 @@ final class Importers {
         @Override
         public void requireMapping(ShardId source, long mappingVersion) {
             String uuid = require(source).shard().indexUuid();
-            if (mirror.hasVersion(uuid, mappingVersion)) return;
+            if (definitions.hasVersion(uuid, mappingVersion)) return;
             node.fibers().run(mirror::sync).handle((_, _) -> true).join();
-            if (!mirror.hasVersion(uuid, mappingVersion))
+            if (!definitions.hasVersion(uuid, mappingVersion))
                 throw new CancellationException("the leader's mapping has not arrived yet");
+        }
+
+        @Override
+        public void requireDescent(ShardId source, CheckpointId checkpoint) {
+            require(source).admission().require(checkpoint);
         }
 
         @Override

@@ -7,12 +7,12 @@ import io.sluice.blob.Bucket;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.blob.RetryLimit;
-import io.sluice.catalog.BucketCatalog;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.ForeignCatalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
-import io.sluice.format.Keys;
 import io.sluice.format.Owner;
 import io.sluice.format.Stored;
 import io.sluice.id.Eras;
@@ -20,6 +20,7 @@ import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.SafetyTimes;
 import java.util.Collections;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +32,16 @@ final class Leader {
     private final Fibers fibers;
     private final @Nullable Bucket bucket;
     private final CatalogService own;
-    private @Nullable CompletableFuture<BucketCatalog> opening;
+    private final ForeignCatalog catalog;
+    private final Turns<CatalogObject> reads;
 
     /** @param bucket null if this node was given none */
     Leader(Fibers fibers, @Nullable Bucket bucket, CatalogService own) {
         this.fibers = fibers;
         this.bucket = bucket;
         this.own = own;
+        this.catalog = new ForeignCatalog(fibers);
+        this.reads = new Turns<>(fibers, () -> catalog.read(requests()));
     }
 
     boolean isGiven() {
@@ -51,6 +55,18 @@ final class Leader {
         return bucket;
     }
 
+    /** They are given up if the store refuses them, or once a client's request would have timed out. */
+    Requests requests() {
+        long deadline = fibers.millis() + SafetyTimes.REQUEST_DEADLINE;
+        return bucket().requests(Priority.URGENT, () -> fibers.millis() < deadline)
+                .givingUp(RetryLimit.IF_REFUSED);
+    }
+
+    /** The version of the formats that it was last seen to write, which may be below this cluster's. */
+    int format() {
+        return catalog.format();
+    }
+
     /** Why its bucket cannot be read now, or null. */
     @Nullable
     String outage() {
@@ -62,49 +78,32 @@ final class Leader {
     }
 
     /** Its catalog as of some instant after this call, or a 503. */
-    Catalog latest() {
-        BucketCatalog stored = catalog();
-        Catalog latest = inTime(fibers.supply(stored::refresh));
-        if (latest.clusterUuid().equals(own.current().clusterUuid()))
+    CatalogObject latest() {
+        Formats.requireLevel(Formats.TAGGED_LEVEL, "following another region");
+        CatalogObject latest = inTime(reads.share());
+        if (latest.catalog().clusterUuid().equals(own.current().clusterUuid()))
             throw SluiceException.illegalArgument("the leader's bucket is this cluster's own");
-        // This cluster would write what the leader's nodes cannot read.
-        if (stored.format() != Formats.written())
+        if (latest.format() < Formats.FIRST_TAGGED)
             throw SluiceException.illegalArgument(
-                    "the leader must be at feature level " + Formats.knownLevel() + ", as this cluster is");
+                    "the leader must be at feature level " + Formats.TAGGED_LEVEL + " at least");
         return latest;
     }
 
     /** The same, if it is that cluster's. */
     Catalog latestOf(String cluster) {
-        Catalog latest = latest();
-        if (latest.clusterUuid().equals(cluster)) return latest;
+        return requireCluster(latest().catalog(), cluster);
+    }
+
+    private static Catalog requireCluster(Catalog catalog, String cluster) {
+        if (catalog.clusterUuid().equals(cluster)) return catalog;
         throw SluiceException.illegalArgument(
-                "the leader's bucket holds cluster " + latest.clusterUuid() + ", and not " + cluster);
+                "the leader's bucket holds cluster " + catalog.clusterUuid() + ", and not " + cluster);
     }
 
-    /** Returns the catalog with the change, or a later one. The caller has just been given the {@link #latest}. */
-    Catalog update(UnaryOperator<Catalog> change) {
-        BucketCatalog stored = catalog();
-        stored.update(change);
-        return stored.current();
-    }
-
-    private BucketCatalog catalog() {
-        Formats.requireLevel(Formats.TAGGED_LEVEL, "following another region");
-        Bucket given = bucket();
-        if (opening == null || opening.isCompletedExceptionally()) opening = fibers.supply(() -> open(given));
-        return inTime(opening);
-    }
-
-    private BucketCatalog open(Bucket given) {
-        // An empty bucket would be given a catalog.
-        if (given.requests(Priority.URGENT, () -> true)
-                        .givingUp(RetryLimit.IF_REFUSED)
-                        .get(Keys.CATALOG)
-                == null) throw SluiceException.illegalArgument("the leader's bucket holds no cluster");
-        BucketCatalog stored = new BucketCatalog(fibers, given);
-        fibers.start(stored::keepFresh);
-        return stored;
+    /** Returns that cluster's catalog with the change, which may be made more than once. */
+    Catalog update(String cluster, UnaryOperator<Catalog> change) {
+        return catalog.update(requests(), latest -> change.apply(requireCluster(latest.catalog(), cluster)))
+                .catalog();
     }
 
     private <T> T inTime(CompletableFuture<T> read) {
@@ -113,6 +112,8 @@ final class Leader {
             return fibers.await(read);
         } catch (BlobException | CorruptDataException e) {
             throw unreachable(String.valueOf(e.getMessage()));
+        } catch (CancellationException _) {
+            throw unreachable("it does not answer");
         }
     }
 
@@ -123,8 +124,7 @@ final class Leader {
     /** The latest era in which the index has written files. A restored one goes on from its snapshot's terms. */
     long eraOf(IndexMetadata index) {
         if (index.region() != null) return index.region().era();
-        long deadline = fibers.millis() + SafetyTimes.REQUEST_DEADLINE;
-        Requests requests = bucket().requests(Priority.URGENT, () -> fibers.millis() < deadline);
+        Requests requests = requests();
         return inTime(fibers.supply(() -> Collections.max(fibers.<ShardId, Long>map(index.shardIds(), 256, shard -> {
             Stored<Owner> owner = Stored.owner(requests, shard);
             return owner == null ? 0L : Eras.of(owner.value().term());

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaderSeqNo the leader's last write that it knows of
  * @param lagMillis since when it may lack a write that is due there, or -1 if that is unknown
  * @param trouble what holds it up, or empty
+ * @param wallMillis what the clock showed by which {@code completeAtMillis} is given, or 0
  */
 public record Position(
         @Tag(1) ShardId shard,
@@ -28,7 +29,15 @@ public record Position(
         @Tag(7) @PlusOne long leaderSeqNo,
         @Tag(8) @PlusOne long lagMillis,
         @Tag(9) long bytesBehind,
-        @Tag(10) String trouble) {
+        @Tag(10) String trouble,
+        @Tag(11) long wallMillis) {
+    /** With its instant moved back by as much as its node's clock is ahead of that one. */
+    Position byEarlierClock(long otherWallMillis) {
+        long completeAt = Math.max(0, completeAtMillis - Math.max(0, wallMillis - otherWallMillis));
+        return new Position(
+                shard, term, maxSeqNo, imported, completeAt, keepsUp, leaderSeqNo, lagMillis, bytesBehind, trouble, 0);
+    }
+
     /** Whether it has a checkpoint of that era's leader. */
     public boolean hasOriginIn(long era) {
         return imported != null && imported.era() == era && imported.hasOrigin();

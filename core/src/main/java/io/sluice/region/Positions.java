@@ -71,7 +71,10 @@ final class Positions {
                 .await(Broadcast.call(node.transport(), nodes, ACTION, question))
                 .values()) {
             for (Position each : Records.fromBytes(reply, Answer.class).shards())
-                found.merge(each.shard(), each, BinaryOperator.maxBy(Comparator.comparingLong(Position::term)));
+                found.merge(
+                        each.shard(),
+                        each.byEarlierClock(node.fibers().wallMillis()),
+                        BinaryOperator.maxBy(Comparator.comparingLong(Position::term)));
         }
         return List.copyOf(found.values());
     }
@@ -110,16 +113,27 @@ final class Positions {
                     term,
                     published.maxSeqNo(),
                     imported,
-                    imported == null ? 0 : imported.completeAtMillis(),
+                    imported == null
+                                    || imported.completeAtMillis()
+                                            > node.fibers().wallMillis()
+                            ? 0
+                            : imported.completeAtMillis(),
                     false,
                     published.maxSeqNo(),
                     -1,
                     0,
-                    "");
+                    "",
+                    0);
         Copy copy = importers.copyOf(importer);
         LeaderProof proof = importer.leaderProof();
         NodeStatus.CopyStatus status = copy == null ? null : copy.status();
-        String trouble = status != null && status.failure() != null ? status.failure() : leader.outage();
+        String trouble = Stream.of(
+                        status == null ? null : status.failure(),
+                        importers.mirror().trouble(),
+                        leader.outage())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse("");
         return new Position(
                 published.shard(),
                 term,
@@ -130,7 +144,8 @@ final class Positions {
                 Math.max(imported.lastSeqNo(), copy == null ? -1 : copy.knownSeqNo()),
                 lagMillis(imported, proof),
                 status == null ? 0 : status.bytesBehind(),
-                Objects.requireNonNullElse(trouble, ""));
+                trouble,
+                Math.max(0, node.fibers().wallMillis()));
     }
 
     /** With no proof, as while it is paused, it goes by the wall clock. */

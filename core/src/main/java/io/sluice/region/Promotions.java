@@ -1,12 +1,16 @@
 package io.sluice.region;
 
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Formats;
+import io.sluice.blob.Requests;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
-import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Region;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.error.SluiceException;
+import io.sluice.format.Owner;
+import io.sluice.format.Stored;
 import io.sluice.id.Eras;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
@@ -36,59 +40,88 @@ record Promotions(
         Snapshots snapshots) {
     private static final long SNAPSHOT_PATIENCE_MILLIS = 15_000;
 
-    /** Above any version that an old leader can reach while it is cut off, so that it can follow again. */
-    private static final int VERSION_BITS_OF_AN_ERA = 32;
+    private static final int OWNERS_AT_ONCE = 128;
 
-    static boolean hasStepLeft(IndexMetadata index) {
+    static boolean isUnderWay(IndexMetadata index) {
         Region region = index.region();
-        if (region == null) return false;
-        return region.role() == Region.Role.FENCING
-                || region.role() == Region.Role.OPENING
-                || (region.role() == Region.Role.LEADING
-                        && !Objects.requireNonNull(region.promotion()).settled());
+        return region != null && (region.role() == Region.Role.FENCING || region.role() == Region.Role.OPENING);
     }
 
-    /** The index as it begins to open without the other region. */
-    static IndexMetadata forced(IndexMetadata index, List<Position> shards) {
+    static String nameOfStep(IndexMetadata index) {
         Region region = index.requireRegion();
-        Region next = region.opening(Region.Promotion.byForce(
-                shards.stream().mapToLong(Position::completeAtMillis).min().orElseThrow(),
-                shards.stream().allMatch(shard -> shard.hasOriginIn(region.era()))));
-        long version = Math.max(index.mappingVersion() + 1, next.era() << VERSION_BITS_OF_AN_ERA);
-        return index.with(index.definition().with(version, index.origin())).with(next);
+        return index.uuid() + " " + region.role() + " " + region.nextEra();
     }
 
     void step(IndexMetadata index, BooleanSupplier mayGoOn) {
         BooleanSupplier wanted = () -> mayGoOn.getAsBoolean() && stillAs(index, catalogs.current()) != null;
-        switch (index.requireRegion().role()) {
-            case FENCING -> fenceAndCatchUp(index, wanted);
-            case OPENING -> open(index, wanted);
-            default -> settle(index, wanted);
+        if (index.requireRegion().role() == Region.Role.OPENING) {
+            open(index, wanted);
+            return;
+        }
+        var _ = leader.latestOf(index.requireRegion().peer().cluster());
+        if (!fence(index)) return;
+        try {
+            catchUp(index, wanted);
+        } catch (SluiceException | CorruptDataException e) {
+            boolean mayPass = e instanceof SluiceException refusal && refusal.status() >= 429;
+            if (mayPass || !Formats.atLevel(Formats.LINEAGE_LEVEL)) throw e;
+            giveUp(index, String.valueOf(e.getMessage()));
         }
     }
 
-    private void fenceAndCatchUp(IndexMetadata index, BooleanSupplier wanted) {
+    private boolean fence(IndexMetadata index) {
         Region region = index.requireRegion();
         Region.Peer self = Region.Peer.of(catalogs.current(), index, region.nextEra());
-        var _ = leader.latestOf(region.peer().cluster());
-        Catalog fenced;
         try {
-            fenced = leader.update(theirs -> Fence.closing(theirs, requireFenceable(index, theirs), self));
+            leader.update(
+                    region.peer().cluster(), theirs -> Fence.closing(theirs, requireFenceable(index, theirs), self));
+            return true;
         } catch (SluiceException refusal) {
             if (refusal.status() >= 429) throw refusal;
-            change(index, now -> now.with(now.requireRegion().as(Region.Role.FOLLOWING, refusal.reason())));
-            return;
+            giveUp(index, refusal.reason());
+            return false;
         }
-        Fence fence = new Fence(node, leader.bucket(), wanted);
-        List<Long> last = fence.endWrites(peerShards(index));
+    }
+
+    /** It goes on following, and {@link StuckPromotions} lifts its fence. */
+    void giveUp(IndexMetadata index, String why) {
+        change(index, now -> now.with(now.requireRegion().as(Region.Role.FOLLOWING, why)));
+    }
+
+    private void catchUp(IndexMetadata index, BooleanSupplier wanted) {
+        Region region = index.requireRegion();
+        Fence fence = new Fence(node, leader, wanted);
+        List<Fence.End> ends = fence.endWrites(peerShards(index));
         long fencedAt = Math.max(0, node.fibers().wallMillis());
         // Its definition and aliases are final there.
-        mirror.apply(fenced, UnaryOperator.identity(), ChangeTerms.NONE);
-        Predicate<Position> hasAll = shard -> shard.hasOriginIn(region.era())
-                && shard.lastSeqNo() >= last.get(shard.shard().number());
-        if (positions.awaitAll(index, hasAll, wanted) == null) return;
+        mirror.sync();
+        // An earlier term's tail may have writes that the leader has given up.
+        Predicate<Position> hasAll = shard -> {
+            Fence.End end = ends.get(shard.shard().number());
+            return shard.hasOriginIn(region.era())
+                    && Objects.requireNonNull(shard.imported()).origin().term() >= end.term()
+                    && shard.lastSeqNo() >= end.seqNo();
+        };
+        List<Position> shards = positions.awaitAll(index, hasAll, wanted);
+        if (shards == null) return;
+        requireDescent(index, shards);
         fence.awaitReaders();
         change(index, now -> now.with(now.requireRegion().opening(Region.Promotion.byPlan(fencedAt))));
+    }
+
+    /** The numbers say nothing unless they are of one history, and an importer may not have looked since the two parted. */
+    private void requireDescent(IndexMetadata index, List<Position> shards) {
+        Requests requests = leader.requests();
+        node.fibers().map(shards, OWNERS_AT_ONCE, shard -> {
+            int number = shard.shard().number();
+            Stored<Owner> owner =
+                    Stored.owner(requests, index.requireRegion().peer().shard(number));
+            String fork = owner == null
+                    ? "shard " + number + " of the leader has lost its owner record"
+                    : Descent.forkOf(number, Objects.requireNonNull(shard.imported()), owner.value());
+            if (fork != null) throw Region.conflict(fork);
+            return shard;
+        });
     }
 
     /** The leader's index, or a 4xx unless it leads in the era that this one follows, or is fenced by it already. */
@@ -96,13 +129,13 @@ record Promotions(
         Region region = index.requireRegion();
         IndexMetadata source = theirs.byUuid(region.peer().uuid());
         if (source == null)
-            throw Regions.conflict("[" + region.peer().name() + "] has been deleted in the leader's region");
+            throw Region.conflict("[" + region.peer().name() + "] has been deleted in the leader's region");
         Region there = source.region();
         if (there != null
                 && there.role() == Region.Role.FENCED
                 && there.peer().uuid().equals(index.uuid())) return source;
         if (there != null && (there.role() != Region.Role.LEADING || there.era() >= region.era()))
-            throw Regions.conflict("the lead of [" + source.name() + "] has changed in the other region");
+            throw Region.conflict("the lead of [" + source.name() + "] has changed in the other region");
         source.definition().requireWhole();
         theirs.requireNoRebuild(source);
         return source;
@@ -141,33 +174,6 @@ record Promotions(
                 : "";
     }
 
-    /** After a forced promotion both regions may lead. Once this one reaches the other, that of the earlier era is fenced. */
-    private void settle(IndexMetadata index, BooleanSupplier wanted) {
-        Region region = index.requireRegion();
-        Region.Peer self = Region.Peer.of(catalogs.current(), index, region.era());
-        var _ = leader.latestOf(region.peer().cluster());
-        Catalog theirs = leader.update(catalog -> {
-            IndexMetadata rival = catalog.byUuid(region.peer().uuid());
-            Region there = rival == null ? null : rival.region();
-            boolean loses = there == null || (!there.imports() && there.era() < region.era());
-            return rival != null && loses ? Fence.closing(catalog, rival, self) : catalog;
-        });
-        IndexMetadata rival = theirs.byUuid(region.peer().uuid());
-        Region there = rival == null ? null : rival.requireRegion();
-        // A leader of a later era will fence this one. A follower of an earlier era could still come to lead in one.
-        if (there != null && (there.leads() || (there.imports() && there.era() < region.era()))) return;
-
-        if (there != null && there.role() == Region.Role.FENCED) {
-            Fence fence = new Fence(node, leader.bucket(), wanted);
-            fence.endWrites(peerShards(index));
-            fence.awaitReaders();
-        }
-        change(
-                index,
-                now -> now.with(now.requireRegion()
-                        .leading(Objects.requireNonNull(region.promotion()).asSettled())));
-    }
-
     private static List<ShardId> peerShards(IndexMetadata index) {
         return IntStream.range(0, index.shards())
                 .mapToObj(index.requireRegion().peer()::shard)
@@ -183,13 +189,15 @@ record Promotions(
         return now == null ? catalog : catalog.with(change.apply(now));
     }
 
-    /** The index in that catalog, if it has the same role and era there. */
+    /** The index in that catalog, if it has the same role and era there, and has given up no promotion in between. */
     static @Nullable IndexMetadata stillAs(IndexMetadata index, Catalog catalog) {
         IndexMetadata now = catalog.byUuid(index.uuid());
         Region was = index.requireRegion();
         return now != null
+                        && now.region() != null
                         && now.requireRegion().role() == was.role()
                         && now.requireRegion().era() == was.era()
+                        && now.requireRegion().nextEra() == was.nextEra()
                 ? now
                 : null;
     }

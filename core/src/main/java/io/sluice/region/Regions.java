@@ -1,9 +1,10 @@
 package io.sluice.region;
 
-import io.sluice.binary.CorruptDataException;
-import io.sluice.blob.BlobException;
+import static io.sluice.catalog.Region.conflict;
+
 import io.sluice.blob.Bucket;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.Following;
@@ -11,6 +12,7 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Region;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
+import io.sluice.region.GlobalMirror.Occasion;
 import io.sluice.replication.Replication;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Changes;
@@ -22,14 +24,10 @@ import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.ShardStorage;
 import io.sluice.snapshot.Snapshots;
 import java.io.IOException;
-import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -37,20 +35,11 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A node's part in following another region: its importers, the operator's orders, and the controller's chores. Any thread may call it. */
 public final class Regions {
-    private static final Logger LOG = LoggerFactory.getLogger(Regions.class);
-    private static final long CHORES_EVERY_MILLIS = 1_000;
-    private static final long RETRY_MILLIS = 2_000;
-
     /** The leader's writes stop from the fence until this region has caught up. */
     private static final long CATCH_UP_MILLIS = 5_000;
-
-    /** Of the leader's store, whose controller does not count this region's requests. */
-    private static final double LEAST_SHARE = 50;
 
     private final NodeContext node;
     private final Fibers fibers;
@@ -60,6 +49,7 @@ public final class Regions {
     private final Importers importers;
     private final Positions positions;
     private final Changes changes;
+    private final RegionChores chores;
 
     /** @param leaderBucket null if the node was given none */
     public Regions(
@@ -76,6 +66,7 @@ public final class Regions {
         this.importers = new Importers(node, catalogs, host, leader, mirror, replication::copy);
         this.positions = new Positions(node, catalogs, replication, importers, leader);
         this.changes = new Changes(fibers);
+        this.chores = new RegionChores(node, catalogs, leader, mirror, changes);
     }
 
     /** Opens an importer, as {@link ShardHost#promote} does a primary. It blocks. */
@@ -97,69 +88,15 @@ public final class Regions {
         changes.announce();
     }
 
-    /** Starts the fibers of its chores. Each has its own, since one may wait for the link for as long as that is cut. */
+    /** Starts the fibers of its chores. */
     public void tend(BooleanSupplier isController, Snapshots snapshots) {
-        FollowerPins pins = new FollowerPins(node, leader, positions);
-        BooleanSupplier hasChores = () -> leader.isGiven() && isController.getAsBoolean();
-        repeat("follow the leader's catalog", () -> {
-            if (leader.isGiven())
-                leader.bucket()
-                        .budget()
-                        .setShare(Math.max(LEAST_SHARE, node.bucket().budget().share() / 2));
-            if (hasChores.getAsBoolean() && Region.followsAnything(catalogs.current())) mirror.sync();
-        });
-        repeat("renew the pins in the leader's catalog", () -> {
-            if (hasChores.getAsBoolean()) pins.renewIfDue(catalogs.current());
-        });
-        fibers.start(() ->
-                tendPromotions(new Promotions(node, catalogs, leader, mirror, positions, snapshots), isController));
+        if (leader.isGiven()) chores.tendLink(isController, importers, new FollowerPins(node, leader, positions));
+        chores.tendPromotions(isController, new Promotions(node, catalogs, leader, mirror, positions, snapshots));
     }
 
-    private void repeat(String what, Runnable chore) {
-        fibers.start(() -> {
-            for (boolean failed = false; ; fibers.sleep(CHORES_EVERY_MILLIS)) failed = !attempt(what, chore, failed);
-        });
-    }
-
-    private static boolean attempt(String what, Runnable step, boolean quietly) {
-        try {
-            step.run();
-            return true;
-        } catch (SluiceException | BlobException | CorruptDataException | CancellationException e) {
-            if (!quietly) LOG.warn("cannot {} for now: {}", what, e.getMessage());
-            return false;
-        }
-    }
-
-    /** A step that still waits for the link must not hold up the one that a forced promotion puts in its place. */
-    private void tendPromotions(Promotions promotions, BooleanSupplier isController) {
-        Set<String> underWay = new HashSet<>();
-        while (true) {
-            Catalog seen = catalogs.current();
-            for (IndexMetadata index :
-                    isController.getAsBoolean() ? seen.indices().values() : List.<IndexMetadata>of()) {
-                if (!Promotions.hasStepLeft(index)) continue;
-                String step = index.uuid() + " " + index.requireRegion().role() + " "
-                        + index.requireRegion().era();
-                if (underWay.add(step))
-                    fibers.start(() -> {
-                        for (boolean failed = false; isController.getAsBoolean() && isDue(index); ) {
-                            failed = !attempt(
-                                    "finish the promotion of [" + index.name() + "]",
-                                    () -> promotions.step(index, isController),
-                                    failed);
-                            if (isDue(index)) fibers.sleep(RETRY_MILLIS);
-                        }
-                        underWay.remove(step);
-                    });
-            }
-            changes.await(() -> catalogs.current().version() != seen.version(), CHORES_EVERY_MILLIS);
-        }
-    }
-
-    private boolean isDue(IndexMetadata index) {
-        IndexMetadata now = Promotions.stillAs(index, catalogs.current());
-        return now != null && Promotions.hasStepLeft(now);
+    /** What keeps this node from following or fencing the other region, although that answers. For fibers only. */
+    public List<String> problems() {
+        return chores.problems();
     }
 
     /**
@@ -178,31 +115,54 @@ public final class Regions {
 
     /** Creates an index that follows the leader's, or has a fenced one follow the index that took over from it. */
     public CompletableFuture<Void> start(Start order, ChangeTerms terms) {
+        return carryOut((theirs, own) -> orderFor(order, theirs.catalog(), own), terms);
+    }
+
+    private CompletableFuture<Void> carryOut(
+            BiFunction<CatalogObject, Catalog, CatalogMirror.Order> order, ChangeTerms terms) {
         return offFiber(() -> {
-                    Catalog theirs = leader.latest();
-                    IndexMetadata source = theirs.indices().get(order.leaderIndex());
-                    if (source == null)
-                        throw theirs.byAlias(order.leaderIndex()).isEmpty()
-                                ? new SluiceException(
-                                        404,
-                                        SluiceException.INDEX_NOT_FOUND,
-                                        "the leader has no index [" + order.leaderIndex() + "]")
-                                : SluiceException.illegalArgument("[" + order.leaderIndex()
-                                        + "] is an alias at the leader. Name its index, and the alias follows too");
-                    String objection = CatalogMirror.objectionTo(source);
-                    if (objection != null) throw conflict(objection);
-                    IndexMetadata fresh = mirror.followerOf(theirs, source, order.name());
                     fibers.await(catalogs.refresh());
-                    mirror.apply(theirs, own -> withFollower(own, order, source, fresh), terms);
+                    mirror.carryOut(order, terms);
                     return true;
                 })
                 .thenAccept(_ -> {});
     }
 
+    private CatalogMirror.Order orderFor(Start order, Catalog theirs, Catalog own) {
+        IndexMetadata source = theirs.indices().get(order.leaderIndex());
+        if (source == null)
+            throw theirs.byAlias(order.leaderIndex()).isEmpty()
+                    ? new SluiceException(
+                            404,
+                            SluiceException.INDEX_NOT_FOUND,
+                            "the leader has no index [" + order.leaderIndex() + "]")
+                    : SluiceException.illegalArgument("[" + order.leaderIndex()
+                            + "] is an alias at the leader. Name its index, and the alias follows too");
+        String objection = MirroredIndices.objectionTo(source);
+        if (objection != null) throw conflict(objection);
+        IndexMetadata fresh = mirror.followerOf(theirs, source, order.name());
+        return new CatalogMirror.Order(
+                partnerOf(source, own) == null ? Occasion.START : Occasion.FOLLOWING_BACK,
+                catalog -> withFollower(catalog, order, source, fresh));
+    }
+
+    /** An old leader's heirs are fenced in the same successor's name, but cannot follow it. */
+    private static @Nullable IndexMetadata partnerOf(IndexMetadata source, Catalog own) {
+        Region there = source.region();
+        return own.indices().values().stream()
+                .filter(index -> index.region() != null
+                        && index.region().peer().uuid().equals(source.uuid())
+                        && (index.region().role() != Region.Role.FENCED
+                                || there == null
+                                || there.peer().uuid().equals(index.uuid())))
+                .findFirst()
+                .orElse(null);
+    }
+
     private static Catalog withFollower(Catalog own, Start order, IndexMetadata source, IndexMetadata fresh) {
         UnaryOperator<IndexMetadata> sized =
                 index -> order.replicas() == null ? index : index.withReplicas(order.replicas());
-        IndexMetadata paired = Region.pairedWith(source.uuid(), own);
+        IndexMetadata paired = partnerOf(source, own);
         if (paired == null) return order.adding().apply(own, sized.apply(fresh));
         Region region = paired.requireRegion();
         if (!paired.name().equals(order.name()) || region.imports())
@@ -227,7 +187,7 @@ public final class Regions {
     }
 
     public CompletableFuture<?> pause(String name, ChangeTerms terms) {
-        return turn(name, Region.Role.PAUSED, "User initiated", terms);
+        return turn(name, Region.Role.PAUSED, Region.BY_OPERATOR, terms);
     }
 
     public CompletableFuture<?> resume(String name, ChangeTerms terms) {
@@ -256,15 +216,14 @@ public final class Regions {
             else if (!region.leads() && region.role() != Region.Role.FENCING) beginByPlan(index, terms);
             Supplier<IndexMetadata> now =
                     () -> Objects.requireNonNullElse(catalogs.current().byUuid(index.uuid()), index);
-            BooleanSupplier isUnderWay = () -> EnumSet.of(Region.Role.FENCING, Region.Role.OPENING)
-                    .contains(now.get().requireRegion().role());
             if (!changes.await(
-                    () -> !isUnderWay.getAsBoolean(), terms.deadline().leftMillis()))
+                    () -> !Promotions.isUnderWay(now.get()), terms.deadline().leftMillis()))
                 throw new SluiceException(
                         503,
                         Deadline.TIMED_OUT,
                         "the promotion of [" + name + "] is still under way. Send this again to wait for it");
-            Region ended = now.get().requireRegion();
+            Region ended = now.get().region();
+            if (ended == null) throw notFollowing(name);
             if (ended.role() == Region.Role.LEADING) return now.get();
             throw conflict("[" + name + "] was not promoted: "
                     + (ended.reason().isEmpty() ? "the other region leads" : ended.reason()));
@@ -279,6 +238,8 @@ public final class Regions {
         if (region.role() == Region.Role.FENCED)
             throw conflict("[" + index.name() + "] is fenced. Have it follow the new leader first, or give force=true");
         Promotions.requireFenceable(index, leader.latestOf(region.peer().cluster()));
+        // What fails here would fail behind the fence too.
+        mirror.sync();
         long deadline = node.now() + CATCH_UP_MILLIS;
         if (positions.awaitAll(index, Position::keepsUp, () -> node.now() < deadline) == null)
             throw conflict("[" + index.name()
@@ -287,22 +248,23 @@ public final class Regions {
     }
 
     private void beginByForce(IndexMetadata index, ChangeTerms terms) {
-        if (index.requireRegion().filling())
-            throw conflict(
-                    "[" + index.name() + "] has only a part of its documents, since its rebuild has not switched");
+        ForcedPromotion.requireSwitched(index);
+        List<Position> shards = awaitPositions(index, terms);
+        List<Position> ofTargets = ForcedPromotion.targetsOf(index, catalogs.current()).stream()
+                .filter(target -> !target.requireRegion().filling())
+                .flatMap(target -> awaitPositions(target, terms).stream())
+                .toList();
+        fibers.await(catalogs.update(new ForcedPromotion(index, shards, ofTargets)::begin, terms));
+    }
+
+    private List<Position> awaitPositions(IndexMetadata index, ChangeTerms terms) {
         List<Position> shards =
                 positions.awaitAll(index, _ -> true, () -> !terms.deadline().hasPassed());
-        if (shards == null)
-            throw new SluiceException(
-                    503,
-                    Deadline.TIMED_OUT,
-                    "not every shard of [" + index.name() + "] has a primary, so it was not promoted");
-        for (Position shard : shards) {
-            if (shard.imported() != null && shard.imported().blank())
-                throw conflict("shard " + shard.shard().number() + " of [" + index.name()
-                        + "] has nothing from its leader yet");
-        }
-        change(index, now -> Promotions.forced(now, shards), terms);
+        if (shards != null) return shards;
+        throw new SluiceException(
+                503,
+                Deadline.TIMED_OUT,
+                "not every shard of [" + index.name() + "] has a primary, so nothing was promoted");
     }
 
     private void change(IndexMetadata index, UnaryOperator<IndexMetadata> change, ChangeTerms terms) {
@@ -324,31 +286,29 @@ public final class Regions {
 
     /** Follows each of the leader's indices that matches the pattern, from now on. */
     public CompletableFuture<?> addPattern(String name, String pattern, ChangeTerms terms) {
-        return offFiber(leader::latest)
-                .thenCompose(_ -> changePatterns(patterns -> patterns.put(name, pattern), terms));
+        var order =
+                new CatalogMirror.Order(Occasion.ROUTINE, changingPatterns(patterns -> patterns.put(name, pattern)));
+        return carryOut((_, _) -> order, terms);
     }
 
     /** The indices that it has found go on following. */
     public CompletableFuture<?> removePattern(String name, ChangeTerms terms) {
-        return changePatterns(
-                patterns -> {
+        return catalogs.update(
+                changingPatterns(patterns -> {
                     if (patterns.remove(name) == null)
                         throw new SluiceException(
                                 404, "resource_not_found_exception", "no replication rule is named [" + name + "]");
-                },
+                }),
                 terms);
     }
 
-    private CompletableFuture<?> changePatterns(Consumer<SortedMap<String, String>> change, ChangeTerms terms) {
-        return catalogs.update(
-                catalog -> {
-                    Following following = catalog.extensions().following();
-                    SortedMap<String, String> patterns = new TreeMap<>(following.patterns());
-                    change.accept(patterns);
-                    return catalog.with(
-                            catalog.extensions().with(new Following(patterns, following.taken(), following.sources())));
-                },
-                terms);
+    private static UnaryOperator<Catalog> changingPatterns(Consumer<SortedMap<String, String>> change) {
+        return catalog -> {
+            Following following = catalog.extensions().following();
+            SortedMap<String, String> patterns = new TreeMap<>(following.patterns());
+            change.accept(patterns);
+            return catalog.with(catalog.extensions().with(following.withPatterns(patterns)));
+        };
     }
 
     /** Completes once no name leads to an older place than it did in that version of the leader's catalog. */
@@ -368,10 +328,6 @@ public final class Regions {
 
     private static SluiceException notFollowing(String name) {
         return SluiceException.illegalArgument("No replication in progress for index:" + name);
-    }
-
-    static SluiceException conflict(String reason) {
-        return new SluiceException(409, "replication_conflict_exception", reason);
     }
 
     private <T> CompletableFuture<T> offFiber(Supplier<T> body) {

@@ -18,7 +18,8 @@ import java.util.function.Predicate;
 
 /**
  * The records that an importer has read in the leader's log, on their way into {@linkplain Imported#tail tail files}. Only those that go on
- * from the last without a gap are taken, so a promotion always replays a prefix of the leader's history.
+ * from the last without a gap are taken, so a promotion always replays a prefix of the leader's history. They are all of the term of the
+ * checkpoint before them, since a term that does without a damaged slot uses its records' numbers again.
  */
 public final class Tail {
     private record Read(long term, long slot, Definition.Id definition, byte[] record) {}
@@ -59,8 +60,13 @@ public final class Tail {
         waiting.values().removeIf(read -> read.term() < term || (read.term() == term && read.slot() < slot));
     }
 
-    boolean goesOnFrom(long lastRecord) {
-        return waiting.containsKey(lastRecord + 1);
+    boolean goesOnFrom(long term, long lastRecord) {
+        Read next = waiting.get(lastRecord + 1);
+        return next != null && next.term() == term;
+    }
+
+    void clear() {
+        waiting.clear();
     }
 
     /**
@@ -68,12 +74,13 @@ public final class Tail {
      *
      * @param usable whether a record that names the definition can be replayed. It may wait
      */
-    List<byte[]> after(long lastRecord, Predicate<Definition.Id> usable) {
-        waiting.headMap(lastRecord, true).clear();
+    List<byte[]> after(long term, long lastRecord, Predicate<Definition.Id> usable) {
+        waiting.headMap(lastRecord, true).values().removeIf(read -> read.term() <= term);
         List<byte[]> records = new ArrayList<>();
         for (Read next;
-                (next = waiting.get(lastRecord + 1 + records.size())) != null && usable.test(next.definition()); )
-            records.add(next.record());
+                (next = waiting.get(lastRecord + 1 + records.size())) != null
+                        && next.term() == term
+                        && usable.test(next.definition()); ) records.add(next.record());
         return records;
     }
 }

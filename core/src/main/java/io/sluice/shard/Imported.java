@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastSeqNo and that of the last write
  * @param completeAtMillis they hold every write that the leader had acknowledged by then, by the follower's wall clock. 0 if unknown
  * @param blank whether the shard has never had any content
+ * @param originAuthor as in the {@link io.sluice.id.Ancestry} of the leader's shard
  */
 public record Imported(
         @Tag(1) long era,
@@ -23,9 +24,14 @@ public record Imported(
         @Tag(4) long lastRecord,
         @Tag(5) @PlusOne long lastSeqNo,
         @Tag(6) long completeAtMillis,
-        @Tag(7) boolean blank) {
+        @Tag(7) boolean blank,
+        @Tag(8) long originAuthor) {
     /** Its records go on from those of the file before it, up to that number. */
     public record TailFile(@Tag(1) IndexFile file, @Tag(2) long lastRecord) {}
+
+    public Imported withCompleteAt(long millis) {
+        return new Imported(era, origin, tail, lastRecord, lastSeqNo, millis, blank, originAuthor);
+    }
 
     public boolean hasOrigin() {
         return !origin.equals(CheckpointId.NONE);

@@ -47,6 +47,12 @@ public interface Primary {
         return null;
     }
 
+    /**
+     * Waits until the next capture would have every write that another region has acknowledged so far, if that leads the shard. It throws a 409
+     * if those cannot be had. For fibers only.
+     */
+    default void awaitLeadersWrites() {}
+
     /** Waits for requests being applied, and refuses all later ones, reads too. */
     void stop();
 

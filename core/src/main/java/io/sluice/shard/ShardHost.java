@@ -40,7 +40,12 @@ public interface ShardHost extends HistoryContext {
     }
 
     /** Whether another region has gone on from such a checkpoint, however fresh it is in this one. It does not block. */
-    default boolean isSuperseded(ShardId shard, long term, long maxSeqNo) {
+    default boolean isSuperseded(ShardId shard, long term) {
+        return false;
+    }
+
+    /** Whether such a checkpoint is from the middle of another region's rebuild, which has switched since. It does not block. */
+    default boolean lacksCopies(ShardId shard, long maxSeqNo) {
         return false;
     }
 

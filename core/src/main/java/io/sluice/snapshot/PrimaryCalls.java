@@ -116,7 +116,7 @@ public record PrimaryCalls(Fibers fibers, Transport transport, ClusterView clust
                 if (answer != null) return answer;
             } else if (!reply.isCancelled()
                     && Failures.unwrap(reply.exceptionNow()) instanceof SluiceException e
-                    && e.type().equals(DAMAGE)) {
+                    && (e.type().equals(DAMAGE) || e.status() == 409)) {
                 throw e;
             } else if (fibers.millis() - askedAt >= CALL_TIMEOUT.toMillis() / 2) {
                 workingAt = fibers.millis();

@@ -5,6 +5,7 @@ import io.sluice.blob.StoreHealth;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Rebuild;
 import io.sluice.catalog.ScheduledSnapshot;
 import io.sluice.catalog.SnapshotEntry.State;
 import io.sluice.catalog.SnapshotTimetable;
@@ -75,7 +76,7 @@ public final class SnapshotSchedule {
         return catalog.indices().values().stream()
                 .filter(index -> index.definition().damage() == null
                         && SnapshotTimetable.of(index.settings()).intervalMillis() > 0
-                        && catalog.rebuildInto(index.uuid()) == null)
+                        && !Rebuild.isFilling(index, catalog))
                 .toList();
     }
 

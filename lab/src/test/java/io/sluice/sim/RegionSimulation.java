@@ -74,6 +74,11 @@ final class RegionSimulation implements AutoCloseable {
         load = next;
     }
 
+    /** For a story in which the leader itself loses writes, or clocks are wrong. */
+    void stopJudging() {
+        judges = false;
+    }
+
     void beginFaults() {
         east.nemesis.begin();
         west.nemesis.begin();
@@ -218,7 +223,8 @@ final class RegionSimulation implements AutoCloseable {
     long promote(SimRegion follower, boolean force) {
         long began = world.now();
         if (force) history.onForcing();
-        judges = !force;
+        boolean judged = judges;
+        judges &= !force;
         insist(
                 "the promotion",
                 () -> follower.role() == Region.Role.LEADING,
@@ -226,7 +232,7 @@ final class RegionSimulation implements AutoCloseable {
         Region region = follower.stored().indices().get(INDEX).region();
         if (hasHadFaults) history.onPromotedByWrongClocks(region);
         else history.onPromoted(region);
-        judges = true;
+        judges = judged;
         return world.now() - began;
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.sim;
 
+import io.sluice.blob.BlobStore;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.IndexMetadata;
@@ -10,6 +11,7 @@ import io.sluice.id.ShardId;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +93,22 @@ final class SimRegion {
         nemesis.heal();
         cutLink(0);
         nodes.forEach(node -> node.linkFaults.rate = 0);
+    }
+
+    void killAll() {
+        nodes.forEach(node -> node.fibers().kill());
+    }
+
+    void restartAll() {
+        nodes.forEach(LuceneNode::restart);
+    }
+
+    Map<String, BlobStore.Blob> objects() {
+        return bucket.objects();
+    }
+
+    IndexMetadata index() {
+        return stored().indices().get(INDEX);
     }
 
     Catalog stored() {

@@ -161,13 +161,18 @@ final class LuceneHost implements ShardHost, RegionHost {
     }
 
     @Override
-    public boolean isSuperseded(ShardId shard, long term, long maxSeqNo) {
+    public boolean isSuperseded(ShardId shard, long term) {
         IndexMetadata index = catalog.current().byUuid(shard.indexUuid());
-        if (index == null || !index.isImported()) return false;
-        // A rebuild's target may have been far from whole a moment before its switch.
-        return term < firstTerm(index)
-                || (index.definition().damage() == null
-                        && maxSeqNo < LastCopies.of(index).inShard(shard.number()));
+        return index != null && index.isImported() && term < firstTerm(index);
+    }
+
+    @Override
+    public boolean lacksCopies(ShardId shard, long maxSeqNo) {
+        IndexMetadata index = catalog.current().byUuid(shard.indexUuid());
+        return index != null
+                && index.isImported()
+                && index.definition().damage() == null
+                && maxSeqNo < LastCopies.of(index).inShard(shard.number());
     }
 
     @Override

@@ -40,6 +40,7 @@ import io.sluice.metrics.TrafficTotals;
 import io.sluice.probe.ConditionWatch;
 import io.sluice.probe.SameBucket;
 import io.sluice.probe.WriteTrials;
+import io.sluice.region.LeaderStore;
 import io.sluice.region.Regions;
 import io.sluice.replication.Replication;
 import io.sluice.replication.message.NodeContext;
@@ -202,7 +203,8 @@ final class Node {
                         catalog,
                         schemas,
                         this::lagReason,
-                        this::shardsNearDocumentLimit));
+                        this::shardsNearDocumentLimit,
+                        this::regionProblems));
         long incarnation = disk.newIncarnation();
         var self = new Registration(
                 options.name,
@@ -333,12 +335,16 @@ final class Node {
         LOG.info("{} listens at {}", options.name, httpUrl);
     }
 
+    private List<String> regionProblems() {
+        return regions.problems();
+    }
+
     /** Null if there is none. Its urgent requests have connections of their own, as those to this region's store do. */
     private @Nullable Bucket leaderBucket(NodeCommand options, @Nullable Security security) {
         if (!options.leader.areGiven()) return null;
         S3Settings settings = options.store.except(options.leader).toSettings(options.name, security);
-        BlobStore urgent = new S3BlobStore(settings);
-        BlobStore bulk = new S3BlobStore(settings);
+        BlobStore urgent = new LeaderStore(new S3BlobStore(settings));
+        BlobStore bulk = new LeaderStore(new S3BlobStore(settings));
         return new Bucket(fibers, priority -> priority == Priority.URGENT ? urgent : bulk, Bucket.PART_BYTES);
     }
 

@@ -34,7 +34,8 @@ record Problems(
         CatalogService catalogs,
         Schemas schemas,
         Supplier<@Nullable String> lag,
-        Supplier<Map<ShardId, Long>> nearDocumentLimit) {
+        Supplier<Map<ShardId, Long>> nearDocumentLimit,
+        Supplier<List<String>> ofRegions) {
     /** Cleanup alone needs the others. */
     private static final Set<StoreRequest.Verb> FOR_FILES =
             EnumSet.of(StoreRequest.Verb.GET, StoreRequest.Verb.PUT, StoreRequest.Verb.UPLOAD);
@@ -77,6 +78,7 @@ record Problems(
                         false,
                         index.shardIds())));
         schemas.synonyms().problems().forEach(cause -> problems.add(new Problem(cause, false, false)));
+        ofRegions.get().forEach(cause -> problems.add(new Problem(cause, false, false)));
         problems.addAll(ofPrimaries);
         String hung = diskWatchdog.problem();
         if (hung != null) problems.add(Problem.hungDisk(hung));

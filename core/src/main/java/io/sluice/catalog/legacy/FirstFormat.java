@@ -7,6 +7,7 @@ import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.id.Ancestry;
 import io.sluice.id.ShardId;
 import io.sluice.json.Json;
 import java.io.IOException;
@@ -61,7 +62,10 @@ public record FirstFormat(Whole catalog, List<Long> recentChanges) {
         SortedMap<String, IndexMetadata> indices = new TreeMap<>();
         whole.indices.values().forEach(index -> indices.put(index.name, index.metadata()));
         return new CatalogObject(
-                1, new Catalog(whole.clusterUuid, whole.version, indices, whole.deleted), stored.recentChanges);
+                1,
+                new Catalog(whole.clusterUuid, whole.version, indices, whole.deleted),
+                stored.recentChanges,
+                Ancestry.NONE);
     }
 
     private boolean isSound() {

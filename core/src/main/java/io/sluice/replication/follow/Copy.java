@@ -461,7 +461,10 @@ public final class Copy {
         if (!open) return;
         // Merges start here, between the other steps, so that tidying never deletes a download under way.
         followedEntry = source.entry();
-        if (followedEntry != null) current.merges().follow(followedEntry);
+        if (followedEntry != null) {
+            requireDescent(followedEntry.checkpoint());
+            current.merges().follow(followedEntry);
+        }
         if (behind() && !hadTurn) {
             awaitTurn();
             hadTurn = true;
@@ -482,7 +485,13 @@ public final class Copy {
         turns.await(shard);
     }
 
+    private void requireDescent(Pointer checkpoint) {
+        ImportHost importers = node.importHost();
+        if (importers != null) importers.requireDescent(shard, checkpoint.id());
+    }
+
     private void apply(CheckpointLoader current, Pointer aim) {
+        requireDescent(aim);
         Manifest manifest = publishedHere;
         if (manifest == null || !manifest.id().equals(aim.id())) {
             if (!current.hasSlice(aim)) sliceFetcher.fetch(List.of(new SliceFetcher.Want(this, aim)));

@@ -51,11 +51,14 @@ final class LeaderProofs {
         if (served == null) return own;
         // This node may have read of that only some seconds after it happened.
         if (isSuperseded(served)) return own.orEarlier(lastCurrent.plus(-Freshness.LIMIT_MILLIS - 1));
-        return served.imported() == null ? own : own.orEarlier(Objects.requireNonNullElse(proofs.proven(), longAgo));
+        if (served.imported() == null) return own;
+        // The documents that it lacks may be of any age.
+        if (host.lacksCopies(served.shard(), served.maxSeqNo())) return longAgo;
+        return own.orEarlier(Objects.requireNonNullElse(proofs.proven(), longAgo));
     }
 
     private boolean isSuperseded(Manifest served) {
         return host.isFenced(served.shard())
-                || host.isSuperseded(served.shard(), served.id().term(), served.maxSeqNo());
+                || host.isSuperseded(served.shard(), served.id().term());
     }
 }

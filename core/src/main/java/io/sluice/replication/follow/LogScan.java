@@ -13,6 +13,7 @@ import io.sluice.format.Stored;
 import io.sluice.id.ShardId;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.replication.takeover.LaterSlots;
 import io.sluice.runtime.Moment;
 import io.sluice.shard.ImportHost;
 import java.util.ArrayDeque;
@@ -21,8 +22,10 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,7 +79,9 @@ final class LogScan {
                     String key = Keys.log(writer, slot + reads.size());
                     reads.add(node.fibers().supply(() -> read(requests, key)));
                 }
-                tell(requests, slot, node.fibers().await(reads.remove()));
+                Found read = node.fibers().await(reads.remove());
+                if (read instanceof End end && !isTheEnd(requests, slot, end)) break;
+                tell(slot, read);
                 // A head may have let the copies skip slots meanwhile, and forfeited terms have ranges of their own.
                 long next = firstNeeded(needy, slot + 1);
                 for (; slot + 1 < next && !reads.isEmpty(); slot++) reads.remove();
@@ -132,8 +137,28 @@ final class LogScan {
         return copy.isOpen() && unread != null && unread.writer().equals(writer) ? unread.from() : NOT_IN_THIS_LOG;
     }
 
-    private void tell(Requests requests, long slot, Found found) {
-        if (found instanceof End && mayBeDeleted(requests, slot)) return;
+    /** A slot is also free if cleanup has deleted it, or the store has lost it. */
+    private boolean isTheEnd(Requests requests, long slot, End end) {
+        boolean lost = !end.sealed() && isMissing(requests, slot);
+        if (mayBeDeleted(requests, slot)) return false;
+        if (lost) throw new CorruptDataException(Keys.log(writer, slot) + " is missing, though later slots are there");
+        return true;
+    }
+
+    /** The next slot shows most gaps. A listing reaches past any, and is worth its cost once the log has gone unwatched for a while. */
+    private boolean isMissing(Requests requests, long slot) {
+        Optional<BlobStore.Start> next = Optional.ofNullable(requests.getStart(Keys.log(writer, slot + 1), 1));
+        BooleanSupplier isStillFree = () -> requests.getStart(Keys.log(writer, slot), 1) == null;
+        boolean unwatched = copies.stream()
+                .anyMatch(copy ->
+                        nextSlot(copy) == slot && copy.unseen().unwatchedMillis() > LogWatch.READ_LOG_AFTER_MILLIS);
+        if (next.isPresent() ? !isStillFree.getAsBoolean() : !unwatched) return false;
+        return new LaterSlots(node.fibers(), requests, writer)
+                        .proveStored(slot, List.of(CompletableFuture.completedFuture(next)))
+                && isStillFree.getAsBoolean();
+    }
+
+    private void tell(long slot, Found found) {
         for (Copy copy : copies) {
             if (nextSlot(copy) != slot) continue;
             UnseenWrites unseen = copy.unseen();

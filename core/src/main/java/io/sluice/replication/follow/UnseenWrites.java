@@ -224,6 +224,11 @@ final class UnseenWrites {
         return unread == null || awaitsPublishing ? 0 : knownAsOf.plus(interval).ageMillis();
     }
 
+    /** Since it last knew of all writes. */
+    long unwatchedMillis() {
+        return knownAsOf.ageMillis();
+    }
+
     /** The interval may have changed, and may change back before anything else asks for it. */
     void onCatalog() {
         shortestInterval();

@@ -83,6 +83,7 @@ public final class PrimaryTerm {
     private Runnable onFirstCapture = () -> {};
     private Runnable onActive = () -> {};
     private Supplier<@Nullable LeaderProof> leaderProof = () -> null;
+    private Runnable awaitLeadersWrites = () -> {};
     private volatile boolean hurried;
     private volatile boolean resting;
     private Head.@Nullable Entry storedEntry;
@@ -129,6 +130,7 @@ public final class PrimaryTerm {
      * what keeps the objects. Throws {@link CancellationException} if the primary term ends first.
      */
     public PinnedShard pin() {
+        if (isActive()) awaitLeadersWrites.run();
         PublishWaiters.Settled settled = settle();
         try {
             Imported imported = settled.manifest().imported();
@@ -185,6 +187,7 @@ public final class PrimaryTerm {
         primaryChanged = primary::changed;
         tellPrimaryOfCheckpoint = primary::onPublishing;
         leaderProof = primary::leaderProof;
+        awaitLeadersWrites = primary::awaitLeadersWrites;
         try {
             history.awaitOpen();
             capture(primary);

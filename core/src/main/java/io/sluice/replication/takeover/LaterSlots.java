@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
  * Tells a slot that the store has lost from the end of a log, by the slots after it. They are looked for in a listing, which
  * reaches past a gap of any length, and among the survey's reads ahead, which are never out of date. For fibers only.
  */
-final class LaterSlots {
+public final class LaterSlots {
     /** A store that lists nothing, or cannot read a key that was never written, must not stop a takeover. */
     private static final long PATIENCE_MILLIS = 2_000;
 
@@ -29,7 +29,7 @@ final class LaterSlots {
     private long lastAsked = -1;
     private long storedBelow;
 
-    LaterSlots(Fibers fibers, Requests requests, String writer) {
+    public LaterSlots(Fibers fibers, Requests requests, String writer) {
         this.fibers = fibers;
         this.requests = requests;
         this.writer = writer;
@@ -38,7 +38,7 @@ final class LaterSlots {
     }
 
     /** Whether the slot, which was found free, is proven to have been stored. {@code reads} are of the slots right after it. */
-    boolean proveStored(long slot, List<CompletableFuture<Optional<BlobStore.Start>>> reads) {
+    public boolean proveStored(long slot, List<CompletableFuture<Optional<BlobStore.Start>>> reads) {
         if (slot < storedBelow) return true;
         fibers.waitFor(CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)), PATIENCE_MILLIS);
         if (fibers.millis() < listingDueMillis) fibers.waitFor(lastListed, listingDueMillis - fibers.millis());

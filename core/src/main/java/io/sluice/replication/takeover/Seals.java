@@ -1,6 +1,7 @@
 package io.sluice.replication.takeover;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Formats;
 import io.sluice.binary.UnknownFieldException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
@@ -14,6 +15,7 @@ import io.sluice.runtime.Fibers;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Deposes a writer: first its head, so that it publishes and trims no more, then its log, so that it acknowledges no more. */
@@ -21,8 +23,15 @@ public final class Seals {
 
     private final Fibers fibers;
     private final Requests requests;
+    private final IntSupplier format;
 
     public Seals(Fibers fibers, Requests requests) {
+        this(fibers, requests, Formats::written);
+    }
+
+    /** @param format the version that the bucket's cluster writes */
+    Seals(Fibers fibers, Requests requests, IntSupplier format) {
+        this.format = format;
         this.fibers = fibers;
         this.requests = requests;
     }
@@ -140,7 +149,7 @@ public final class Seals {
     }
 
     private byte[] trySeal(String writer, long slot) {
-        return tryFill(writer, slot, LogSlot.SEAL.encodeFor(Keys.log(writer, slot)));
+        return tryFill(writer, slot, LogSlot.SEAL.encodeFor(Keys.log(writer, slot), format.getAsInt()));
     }
 
     /** Returns what the slot holds afterwards: these bytes, or others that got there first. */
@@ -152,7 +161,7 @@ public final class Seals {
     }
 
     private Stored<Head> replace(Stored<Head> old, Head next) {
-        return switch (requests.write(Keys.head(next.writer()), next.encode(), old.unchanged())) {
+        return switch (requests.write(Keys.head(next.writer()), next.encode(format.getAsInt()), old.unchanged())) {
             case Requests.Outcome.Won won -> new Stored<>(next, won.etag());
             case Requests.Outcome.Lost lost -> Stored.of(lost.stored(), Head::decode);
         };

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -126,12 +127,23 @@ public final class Takeover {
      */
     public Takeover(
             Fibers fibers, Bucket bucket, long memoryBytes, Passes passes, ToLongFunction<Head> witnessedSlots) {
+        this(fibers, bucket, memoryBytes, passes, witnessedSlots, Formats::written);
+    }
+
+    /** For another region's bucket, whose seals are written in that version of the formats. */
+    public Takeover(
+            Fibers fibers,
+            Bucket bucket,
+            long memoryBytes,
+            Passes passes,
+            ToLongFunction<Head> witnessedSlots,
+            IntSupplier format) {
         this.fibers = fibers;
         this.passes = passes;
         this.bucket = bucket;
         // A conditional write that was sent is followed until its outcome is known.
         this.requests = bucket.requests(Priority.URGENT, () -> true).hedged(new Hedging(0.2));
-        this.seals = new Seals(fibers, requests);
+        this.seals = new Seals(fibers, requests, format);
         this.heads = new HeadReads(fibers, requests);
         this.earlierOwners = new EarlierOwners(fibers, requests);
         this.witnessedSlots = witnessedSlots;
@@ -183,7 +195,7 @@ public final class Takeover {
                 present = Stored.owner(requests, shard);
                 continue;
             }
-            Owner next = new Owner(term, writer.get(), ending.base());
+            Owner next = Owner.after(present == null ? null : present.value(), term, writer.get(), ending.base());
             switch (requests.write(
                     Keys.owner(shard),
                     next.encode(),

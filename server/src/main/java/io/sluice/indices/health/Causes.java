@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Why copies refuse searches, in a sentence for each cause. Hundreds of copies usually have one cause between them. */
 public final class Causes {
@@ -29,11 +30,21 @@ public final class Causes {
                             .add(copy);
             }
         });
-        return byCause.entrySet().stream()
+        Stream<String> ofCopies = byCause.entrySet().stream()
                 .sorted(Comparator.comparingInt(cause -> -cause.getValue().size()))
                 .map(cause -> sentence(
-                        cause.getKey(), cause.getValue(), health.nodes().size()))
-                .toList();
+                        cause.getKey(), cause.getValue(), health.nodes().size()));
+        return Stream.concat(ofCopies, ofRegions(health)).toList();
+    }
+
+    /** A sentence for each paused or fenced index. */
+    public static Stream<String> ofRegions(ClusterHealth health) {
+        return health.standingStill()
+                .map(index -> "[" + index.name() + "] refuses searches, since "
+                        + (index.requireRegion().role() == Region.Role.FENCED
+                                ? "it is fenced. Have it follow the new leader, or delete it."
+                                : "it has stopped following its leader ("
+                                        + index.requireRegion().reason() + ")."));
     }
 
     private static String cause(ShardHealth shard, NodeStatus.CopyStatus copy, NodeStatus node) {

@@ -79,8 +79,21 @@ public record ClusterHealth(
         return !layout.controller().isEmpty();
     }
 
-    /** A node's problem counts against every index, since any of them may come to need that node. */
+    /** A paused or fenced index refuses searches, however well its copies are. */
     public Status status() {
+        Status status = statusOfCopies();
+        return status == Status.GREEN && standingStill().findAny().isPresent() ? Status.YELLOW : status;
+    }
+
+    /** The indices that are paused or fenced. */
+    public Stream<IndexMetadata> standingStill() {
+        return indices.values().stream()
+                .map(shards -> shards.getFirst().primary().index())
+                .filter(index -> index.region() != null && index.region().standsStill());
+    }
+
+    /** What a rolling restart waits for. A node's problem counts against every index, since any of them may come to need that node. */
+    public Status statusOfCopies() {
         if (!hasController() || shards().anyMatch(this::writesAreStopped)) return Status.RED;
         Status best =
                 nodes.values().stream().allMatch(node -> node.problems().isEmpty()) ? Status.GREEN : Status.YELLOW;

@@ -81,7 +81,10 @@ public final class CatalogEditor {
     /** The catalog without the index. The target of its rebuild may be all that is left of it, and so is closed but not deleted. */
     public static Catalog withDeleted(Catalog catalog, IndexMetadata index) {
         Rebuild rebuild = catalog.rebuildFrom(index.uuid());
-        return (rebuild == null ? catalog : rebuild.closeTarget(catalog)).without(changeable(index));
+        // The block of a follower or a fenced index cannot be lifted here.
+        boolean ownsBlock = index.region() == null || index.region().leads();
+        return (rebuild == null ? catalog : rebuild.closeTarget(catalog))
+                .without(ownsBlock ? changeable(index) : index);
     }
 
     /** One whose definition is damaged can still be deleted. A change to that fails where it reads it. */

@@ -85,6 +85,9 @@ public final class BranchJobs {
     }
 
     public static IndexMetadata requireHistory(IndexMetadata index) {
+        if (index.isImported())
+            throw SluiceException.illegalArgument(
+                    "index [" + index.name() + "] follows another region, and only its leader keeps a history");
         if (index.retentionMillis() > 0) return index;
         throw SluiceException.illegalArgument("index [" + index.name() + "] keeps no history. Set [index."
                 + IndexMetadata.HISTORY_RETENTION + "], and it will from then on.");

@@ -195,13 +195,26 @@ final class GetEndpoints {
                         copies,
                         ofCopies,
                         request,
-                        read -> render(
-                                gets,
-                                request,
-                                seen.merge(read.seen()),
-                                read.age().stalenessMillis(),
-                                answer),
+                        read -> againIfPromoted(ofCopies, request)
+                                .thenCompose(later -> render(
+                                        gets,
+                                        request,
+                                        seen.merge(read.seen()).merge(later),
+                                        read.age().stalenessMillis(),
+                                        answer)),
                         MAX_RETRIES));
+    }
+
+    /** Copies were chosen by a catalog of any age. Their reading has brought a recent one, in which an index may have a primary. */
+    private CompletableFuture<Token> againIfPromoted(List<GetRequest> ofCopies, RestRequest request) {
+        List<GetRequest> promoted = ofCopies.getFirst().isRealtime() && !request.has("max_staleness")
+                ? ofCopies.stream()
+                        .filter(get -> get.index != null && !resolver.isImported(get.index))
+                        .toList()
+                : List.of();
+        if (promoted.isEmpty()) return CompletableFuture.completedFuture(Token.EMPTY);
+        promoted.forEach(GetRequest::begin);
+        return fromPrimaries(promoted, request);
     }
 
     private CompletableFuture<Token> fromPrimaries(List<GetRequest> gets, RestRequest request) {

@@ -29,7 +29,16 @@ record LookupDocuments(
     private static final long PATIENCE_MILLIS = 500;
 
     CompletableFuture<Optional<byte[]>> sourceOf(TermsLookup lookup) {
-        if (searches.resolver().isImported(lookup.index())) return search(lookup, inputs);
+        if (!searches.resolver().isImported(lookup.index())) return fromPrimary(lookup);
+        // That went by a catalog of any age. The search brings a recent one, in which the index may have been promoted.
+        return Cancellable.then(
+                search(lookup, inputs),
+                found -> searches.resolver().isImported(lookup.index())
+                        ? CompletableFuture.completedFuture(found)
+                        : fromPrimary(lookup));
+    }
+
+    private CompletableFuture<Optional<byte[]>> fromPrimary(TermsLookup lookup) {
         CompletableFuture<Optional<byte[]>> get = searches.sources()
                 .get(
                         lookup.index(),

@@ -6,6 +6,7 @@ import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexExpression;
+import io.sluice.indices.health.Causes;
 import io.sluice.indices.health.ClusterHealth;
 import io.sluice.indices.health.HealthWatch;
 import io.sluice.indices.health.Status;
@@ -135,6 +136,11 @@ public final class HealthEndpoint {
                                 .addObject()
                                 .put("node", name)
                                 .put("reason", problem.reason())));
+        Causes.ofRegions(health)
+                .forEach(reason -> json.withArray("problems")
+                        .addObject()
+                        .put("node", health.layout().controller())
+                        .put("reason", reason));
         if (level == 0) return json;
         ObjectNode indices = json.putObject("indices");
         for (ClusterHealth one : health.byIndex()) {

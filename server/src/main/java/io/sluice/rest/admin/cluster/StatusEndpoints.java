@@ -72,6 +72,7 @@ public record StatusEndpoints(ClusterView cluster, HealthWatch watch, NodeReport
     private ObjectNode describe(ClusterHealth health, Map<String, JsonNode> traffic) {
         ObjectNode answer = Json.object()
                 .put("status", health.status().toString())
+                .put("status_of_copies", health.statusOfCopies().toString())
                 .put("node", cluster.localNode())
                 .put("controller", health.layout().controller());
         Causes.of(health).forEach(answer.putArray("causes")::add);

@@ -151,6 +151,7 @@ public record ReplicationEndpoints(
                         "complete_until",
                         millis == 0 ? null : Instant.ofEpochMilli(millis).toString())
                 .put("complete_until_millis", millis == 0 ? null : millis)
+                .put("old_leader_uuid", index.requireRegion().peer().uuid())
                 .put("had_followed", promotion.hadFollowed())
                 .put("first_term", Eras.firstTerm(index.requireRegion().era()));
         if (!promotion.snapshot().isEmpty()) answer.put("snapshot", promotion.snapshot());
@@ -200,7 +201,7 @@ public record ReplicationEndpoints(
                         "reason",
                         region.role() == Region.Role.FENCED
                                 ? "the other region was promoted"
-                                : Stream.of(region.follows() ? trouble : "", region.reason(), "User initiated")
+                                : Stream.of(region.follows() ? trouble : "", region.reason(), Region.BY_OPERATOR)
                                         .filter(text -> !text.isEmpty())
                                         .findFirst()
                                         .orElseThrow())

@@ -8,6 +8,7 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.GlobalState;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Rebuild;
 import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.error.SluiceException;
@@ -142,9 +143,8 @@ public record SnapshotEndpoints(
     /** Half an index would be restored as if it were all. So a pattern passes over a rebuild's target, if it finds anything else. */
     private static List<IndexMetadata> wholeAmong(IndexExpression asked, Catalog catalog) {
         List<IndexMetadata> all = asked.indices(catalog);
-        List<IndexMetadata> whole = all.stream()
-                .filter(index -> catalog.rebuildInto(index.uuid()) == null)
-                .toList();
+        List<IndexMetadata> whole =
+                all.stream().filter(index -> !Rebuild.isFilling(index, catalog)).toList();
         for (IndexMetadata index : all) {
             if (whole.isEmpty() || asked.parts().contains(index.name())) BranchJob.requireWhole(index, catalog);
         }

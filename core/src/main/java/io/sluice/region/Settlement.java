@@ -1,0 +1,53 @@
+package io.sluice.region;
+
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.OwedFence;
+import io.sluice.catalog.Region;
+import io.sluice.replication.message.NodeContext;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** After a forced promotion both regions may lead. Once this one reaches the other, that of the earlier era is fenced. For fibers only. */
+record Settlement(NodeContext node, CatalogService catalogs, Leader leader) {
+    /** It may be tried any number of times, by any node. */
+    void settle(OwedFence owed, BooleanSupplier wanted) {
+        String cluster = owed.oldLeader().cluster();
+        long era = owed.successor().era();
+        var _ = leader.latestOf(cluster);
+        Catalog theirs = leader.update(cluster, catalog -> fenced(owed, catalog, catalogs.current()));
+        IndexMetadata rival = theirs.byUuid(owed.oldLeader().uuid());
+        Region there = rival == null ? null : rival.requireRegion();
+        // A leader of a later era will fence this one. A follower of an earlier era could still come to lead in one.
+        if (there != null
+                && (there.leads() || (there.imports() && there.era() < era))
+                && catalogs.current().byUuid(owed.successor().uuid()) != null) return;
+        List<IndexMetadata> closed = Stream.concat(
+                        Stream.ofNullable(rival), owed.heirsIn(theirs, catalogs.current()).stream())
+                .filter(index -> index.region() != null && index.region().role() == Region.Role.FENCED)
+                .toList();
+        if (!closed.isEmpty()) {
+            Fence fence = new Fence(node, leader, wanted);
+            fence.endWrites(
+                    closed.stream().flatMap(index -> index.shardIds().stream()).toList());
+            fence.awaitReaders();
+        }
+        node.fibers().await(catalogs.update(owed::settledIn));
+    }
+
+    /** The other region's catalog with the old leader and its heirs fenced, unless that has taken a later lead. */
+    static Catalog fenced(OwedFence owed, Catalog theirs, Catalog own) {
+        IndexMetadata rival = theirs.byUuid(owed.oldLeader().uuid());
+        Region there = rival == null ? null : rival.region();
+        if (there != null && (there.imports() || there.era() >= owed.successor().era())) return theirs;
+        Catalog next = theirs;
+        for (IndexMetadata index : Stream.concat(Stream.ofNullable(rival), owed.heirsIn(theirs, own).stream())
+                .toList()) {
+            IndexMetadata now = next.byUuid(index.uuid());
+            if (now != null) next = Fence.closing(next, now, owed.successor());
+        }
+        return next;
+    }
+}

@@ -1,0 +1,205 @@
+package io.sluice.region;
+
+import static io.sluice.region.Catalogs.cluster;
+import static io.sluice.region.Catalogs.following;
+import static io.sluice.region.Catalogs.index;
+import static io.sluice.region.Catalogs.mirrored;
+import static io.sluice.region.Catalogs.stored;
+import static io.sluice.region.Catalogs.switched;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sluice.catalog.Attachment;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogObject;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.OwedFence;
+import io.sluice.catalog.Rebuild;
+import io.sluice.catalog.Region;
+import io.sluice.catalog.SynonymSets;
+import io.sluice.id.Ancestry;
+import io.sluice.json.Json;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** What a follower, and one that is promoted by force, makes of its leader's catalog. */
+final class MirrorTest {
+    private static final IndexMetadata FIRST = index("east", "shop-1", "shop");
+    private static final Catalog EAST = with(cluster("east").with(FIRST), "boost", "east's");
+    private static final Catalog WEST = following(cluster("west"), EAST, "shop-1");
+    private static final Catalog SWITCHED =
+            EAST.with(index("east", "shop-1")).with(switched(FIRST, index("east", "shop-2", "shop")));
+
+    private static Catalog with(Catalog catalog, String script, String source) {
+        return catalog.with(catalog.scripts().with(script, source));
+    }
+
+    /** As a user's change, after which the script is this cluster's own. */
+    private static Catalog edited(Catalog catalog, String script, String source) {
+        var following = catalog.extensions().following();
+        var sources = new TreeMap<>(following.sources());
+        sources.remove("script/" + script);
+        return with(catalog, script, source)
+                .with(catalog.extensions().with(following.having(following.taken(), sources, following.takenFrom())));
+    }
+
+    private static Catalog listening(Catalog catalog) {
+        return catalog.with(catalog.extensions()
+                .with(catalog.extensions().following().withPatterns(new TreeMap<>(Map.of("all", "*")))));
+    }
+
+    private static Position shard(IndexMetadata index, int number, long seqNo, long completeAt) {
+        return new Position(index.shard(number), 1, seqNo, null, completeAt, false, seqNo, 0, 0, "", 0);
+    }
+
+    private static Catalog forced(Catalog own, String name, Position... ofTargets) {
+        IndexMetadata index = own.indices().get(name);
+        return new ForcedPromotion(index, List.of(shard(index, 0, 9, 500), shard(index, 1, 9, 500)), List.of(ofTargets))
+                .begin(own);
+    }
+
+    private static Region regionOf(Catalog catalog, String name) {
+        return catalog.indices().get(name).region();
+    }
+
+    private static List<String> behind(String alias, Catalog catalog) {
+        return catalog.byAlias(alias).stream().map(IndexMetadata::name).toList();
+    }
+
+    private static List<String> fencedBy(Catalog west, Catalog east) {
+        return Settlement.fenced(OwedFence.allOf(west).getFirst(), east, west).indices().values().stream()
+                .filter(index -> index.region() != null)
+                .map(IndexMetadata::name)
+                .toList();
+    }
+
+    @Test
+    void aNewClusterInTheLeadersPlacePausesItsFollowersAndChangesNoScriptOfASurvivor() {
+        Catalog paused = mirrored(WEST, cluster("new"));
+        assertThat(regionOf(paused, "shop-1").reason()).contains("another cluster");
+        assertThat(paused.scripts()).isEqualTo(EAST.scripts());
+
+        Catalog survivor = forced(WEST, "shop-1");
+        assertThat(mirrored(survivor, cluster("new")).scripts()).isEqualTo(EAST.scripts());
+        assertThat(mirrored(survivor, with(cluster("new"), "boost", "new")).scripts())
+                .isEqualTo(EAST.scripts());
+    }
+
+    @Test
+    void aCatalogThatUsesItsVersionsASecondTimeIsNotFollowed() {
+        Catalog later = new Catalog("east", 12, EAST.indices(), List.of());
+        Ancestry first = Ancestry.NONE.continuedAt(1, 1);
+        var wentOn = new MirroredIndices(new CatalogObject(7, later, List.of(), first.continuedAt(11, 2)));
+        var putBack = new MirroredIndices(new CatalogObject(7, later, List.of(), first.continuedAt(10, 2)));
+
+        assertThat(wentOn.apply(WEST)).isEqualTo(WEST);
+        assertThat(wentOn.hasLostItems(WEST)).isFalse();
+        assertThat(regionOf(putBack.apply(WEST), "shop-1").reason()).contains("put back from a backup");
+        assertThat(putBack.hasLostItems(WEST)).isTrue();
+    }
+
+    @Test
+    void aPausedFollowerKeepsItsSynonyms() {
+        byte[] settings =
+                "{\"analysis\": {\"filter\": {\"f\": {\"synonyms_set\": \"words\"}}}}".getBytes(StandardCharsets.UTF_8);
+        IndexMetadata items =
+                FIRST.with(FIRST.definition().next(Json.parse(settings).deepCopy(), Json.object()));
+        Catalog east = cluster("east").with(items);
+        east = east.with(east.extensions()
+                .attaching(List.of(
+                        Attachment.of(SynonymSets.KIND, "words", new byte[1]),
+                        Attachment.of(SynonymSets.KIND, "unused", new byte[2]))));
+
+        Catalog west = mirrored(following(cluster("west"), east, "shop-1"), cluster("east"));
+
+        assertThat(west.extensions().attachments()).extracting(Attachment::name).containsExactly("words");
+    }
+
+    @Test
+    void whatTheOldLeaderDoesToScriptsIsLeftBehindAndDroppedWhenItFollows() {
+        Catalog east = with(cluster("east").with(FIRST), "other", "added behind the cut");
+        Catalog west = mirrored(listening(forced(WEST, "shop-1")), east);
+        assertThat(west.scripts().source("boost")).isEqualTo("east's");
+
+        assertThat(mirrored(east, west, GlobalMirror.Occasion.FOLLOWING_BACK).scripts())
+                .isEqualTo(west.scripts());
+        assertThat(mirrored(
+                                with(EAST, "boost", "changed"),
+                                forced(WEST, "shop-1"),
+                                GlobalMirror.Occasion.FOLLOWING_BACK)
+                        .scripts())
+                .isEqualTo(EAST.scripts());
+    }
+
+    @Test
+    void regionsThatChangeAScriptAtOnceAgreeOnTheLeaders() {
+        Catalog east = edited(mirrored(listening(EAST), WEST), "boost", "east's second");
+        Catalog west = edited(WEST, "boost", "west's");
+
+        Catalog eastThen = mirrored(east, west);
+        Catalog westThen = mirrored(west, east);
+
+        assertThat(mirrored(eastThen, westThen).scripts().source("boost")).isEqualTo("east's second");
+        assertThat(mirrored(westThen, eastThen).scripts().source("boost")).isEqualTo("east's second");
+    }
+
+    @Test
+    void aCancelledRebuildMakesWayForItsSecondTry() {
+        IndexMetadata target = index("east", "shop-2");
+        Catalog west =
+                following(WEST, EAST.with(target).with(Rebuild.begun(1, FIRST.uuid(), target.uuid(), "{}")), "shop-2");
+        assertThat(Rebuild.isFilling(west.indices().get("shop-2"), west)).isTrue();
+        MirroredIndices again = new MirroredIndices(stored(EAST.with(index("again", "shop-2"))));
+
+        assertThat(again.newTo(again.apply(west), _ -> true))
+                .extracting(IndexMetadata::uuid)
+                .containsExactly("again-shop-2");
+    }
+
+    @Test
+    void theOldLeadersRebuildIsFencedAndNeitherFollowedNorGivenTheAlias() {
+        Catalog west = forced(WEST, "shop-1");
+        Catalog east = SWITCHED.with(index("east", "other"));
+
+        assertThat(fencedBy(west, east)).containsExactly("shop-1", "shop-2");
+        assertThat(new MirroredIndices(stored(east)).newTo(west, _ -> true))
+                .extracting(IndexMetadata::name)
+                .containsExactly("other");
+        assertThat(behind("shop", following(west, east, "shop-2"))).containsExactly("shop-1");
+    }
+
+    @Test
+    void anAliasOfTwoIndicesStillSpansThemOnceOneIsPromoted() {
+        Catalog east = EAST.with(index("east", "shop-2", "shop"));
+        Catalog west = forced(following(cluster("west"), east, "shop-1", "shop-2"), "shop-1");
+
+        assertThat(behind("shop", mirrored(west, east))).containsExactly("shop-1", "shop-2");
+        assertThat(fencedBy(west, east)).containsExactly("shop-1");
+    }
+
+    @Test
+    void anIndexOfTheSameNameIsFencedUnlessTheFollowerKnewOfTheDeletion() {
+        Catalog east = EAST.with(index("again", "shop-1"));
+
+        assertThat(fencedBy(forced(WEST, "shop-1"), east)).containsExactly("shop-1");
+        assertThat(fencedBy(forced(mirrored(WEST, east), "shop-1"), east)).isEmpty();
+    }
+
+    @Test
+    void aSwitchThatHasCrossedBeforeItsCopiesIsUndoneByAPromotion() {
+        Catalog west = following(WEST, SWITCHED, "shop-2");
+        IndexMetadata target = west.indices().get("shop-2");
+        Position[] part = {shard(target, 0, 9, 400), shard(target, 1, 3, 300)};
+        assertThatThrownBy(() -> new ForcedPromotion(target, List.of(part), List.of()).begin(west))
+                .hasMessageContaining("only a part of its documents");
+
+        Catalog promoted = forced(west, "shop-1", part);
+
+        assertThat(behind("shop", promoted)).containsExactly("shop-1");
+        assertThat(regionOf(promoted, "shop-1").promotion().completeAtMillis()).isEqualTo(300);
+        assertThat(fencedBy(promoted, SWITCHED)).containsExactly("shop-1", "shop-2");
+    }
+}
