@@ -197,13 +197,26 @@ final class Simulation {
         });
     }
 
+    /** A shard that still has segments to merge goes on making garbage. Only that gets time of its own, from the merge before it. */
     private void requireCleanup() {
+        Map<String, Long> deadlines = new HashMap<>();
         long deadline = world.now() + CLEANUP_MILLIS;
+        long fewestFiles = publishedFiles();
         for (List<String> left = leftovers(); !left.isEmpty(); left = leftovers()) {
-            String description = left.toString();
-            promises.require(world.now() < deadline, () -> "never cleaned up: " + description);
+            if (publishedFiles() < fewestFiles) deadline = world.now() + CLEANUP_MILLIS;
+            fewestFiles = Math.min(fewestFiles, publishedFiles());
+            for (String each : left) {
+                deadlines.putIfAbsent(each, deadline);
+                promises.require(world.now() < deadlines.get(each), () -> "never cleaned up: " + each);
+            }
             world.runFor(2_000);
         }
+    }
+
+    private long publishedFiles() {
+        return remainingShards().stream()
+                .mapToLong(shard -> promises.history(shard).latest().files)
+                .sum();
     }
 
     /** Everything in the bucket or on a disk but what is referenced, heads, owners and seals. */
