@@ -41,4 +41,4 @@ We first judged each item alone. But a plain write that is followed by a version
 
 A single write has no 200 to keep. A 409 or 429 would say that it was not applied, and the official clients repeat 502, 503 and 504, so an unsafe one gets a 500. A broken connection is still repeated, which no status can prevent.
 
-The high-level Java client reads nothing but `error` and `status` in a failure's body, so it cannot show the reason of a bulk's 503. It gets the status right. We kept `items`, which the manual promises.
+The high-level Java client reads nothing but `error` and `status` in a failure's body, so it [could not read a bulk's 503](bugs/high-level-client-cannot-read-503.md).

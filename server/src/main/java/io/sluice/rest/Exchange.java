@@ -52,6 +52,8 @@ final class Exchange {
 
     static final String OPAQUE_ID = "X-Opaque-Id";
 
+    private static final String STALENESS = "Staleness-Millis";
+
     private static final byte[] NO_BODY = new byte[0];
 
     /** What any request keeps alive beside its body: its headers, its futures and its small calls to other nodes. */
@@ -152,7 +154,7 @@ final class Exchange {
                     Objects.requireNonNullElse(http.getHeader(OPAQUE_ID), ""));
             RestRequest head = new RestRequest(
                     http.method().name(), Uris.parameters(http.query()), NO_BODY, memory, user, arrival, caller, audit);
-            presentation = Presentation.of(head);
+            presentation = Presentation.of(head, http.getHeader(HttpHeaders.USER_AGENT));
             Router.Found found = checks.route(services.router());
             Route route = found.route();
             routeName = route.name();
@@ -395,6 +397,8 @@ final class Exchange {
         response.putHeader(HttpHeaders.CONTENT_TYPE, answer.contentType());
         String opaqueId = http.getHeader(OPAQUE_ID);
         if (opaqueId != null) response.putHeader(OPAQUE_ID, opaqueId);
+        if (answer.stalenessMillis() != null)
+            response.putHeader(STALENESS, answer.stalenessMillis().toString());
         if (answer.status() == 429) response.putHeader(HttpHeaders.RETRY_AFTER, RETRY_AFTER);
         if (answer.status() == 401) response.putHeader("WWW-Authenticate", "Basic realm=\"Sluice\", charset=\"UTF-8\"");
         if (http.method().name().equals("HEAD"))

@@ -15,18 +15,27 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The parameters that every endpoint takes, which change how an answer looks. */
-record Presentation(boolean pretty, boolean errorTrace, FilterPath filterPath) {
-    static final Presentation PLAIN = new Presentation(false, false, new FilterPath(List.of()));
+/**
+ * The parameters that every endpoint takes, which change how an answer looks.
+ *
+ * @param bareErrors whether the client can read nothing but {@code error} and {@code status} in a failure's body
+ */
+record Presentation(boolean pretty, boolean errorTrace, FilterPath filterPath, boolean bareErrors) {
+    /** The high-level Java client has no name of its own. */
+    private static final String HIGH_LEVEL_CLIENT = "Apache-HttpAsyncClient/";
+
+    static final Presentation PLAIN = new Presentation(false, false, new FilterPath(List.of()), false);
     static final Set<String> PARAMS = Set.of("pretty", "human", "error_trace", "filter_path", "format");
 
-    static Presentation of(RestRequest request) {
+    static Presentation of(RestRequest request, @Nullable String userAgent) {
         request.flag("human", false);
         return new Presentation(
                 request.flag("pretty", false),
                 request.flag("error_trace", false),
-                new FilterPath(request.list("filter_path")));
+                new FilterPath(request.list("filter_path")),
+                userAgent != null && userAgent.startsWith(HIGH_LEVEL_CLIENT));
     }
 
     /** If there is no memory or time to reshape the answer to a change, it goes out as it is. */
@@ -34,23 +43,30 @@ record Presentation(boolean pretty, boolean errorTrace, FilterPath filterPath) {
         // Any other answer may be a document, whose own fields can have the names of an error's.
         boolean itemTraces = errorTrace && route.failsByItem();
         boolean failed = response.status() >= 400;
+        boolean movesItems = failed && bareErrors && route.failsByItem();
         boolean json = response.contentType().equals(RestResponse.JSON) && response.body().length > 0;
-        if (!json || (!pretty && !itemTraces && !(failed && errorTrace) && filterPath.isEmpty())) return response;
+        if (!json || (!pretty && !itemTraces && !(failed && errorTrace) && !movesItems && filterPath.isEmpty()))
+            return response;
         long bytes = memoryFor(JsonSize.of(response.body()));
         if (!route.changes()) memory.add(bytes);
         else if (!memory.tryAdd(bytes)) return response;
         JsonNode tree = ExactTree.of(response.body());
+        if (movesItems
+                && tree instanceof ObjectNode body
+                && body.get("error") instanceof ObjectNode error
+                && body.has("items")) {
+            error.set("items", body.get("items"));
+            body.retain("error", "status");
+        }
         if (failed && tree.has("error"))
-            return renderError(response.status(), tree).withLastCheck(response.lastCheck());
+            return response.withBody(renderError(response.status(), tree).body());
         if (itemTraces) addItemTraces(tree);
         try {
             tree = filterPath.apply(tree, response.body().length);
         } catch (SluiceException tooCostly) {
             if (!route.changes()) throw tooCostly;
         }
-        return write(response.status(), tree)
-                .withLastCheck(response.lastCheck())
-                .withItems(response.itemStatuses());
+        return response.withBody(write(response.status(), tree).body());
     }
 
     /** The tree, and its text as characters, as a string and as bytes. */

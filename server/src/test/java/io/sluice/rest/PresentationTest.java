@@ -12,7 +12,9 @@ import io.sluice.security.Role;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
@@ -20,15 +22,15 @@ class PresentationTest {
     @Test
     void prettyKeepsHalfASurrogatePair() {
         String text = "a\ud800b";
-        RestResponse answer =
-                new Presentation(true, false, new FilterPath(List.of())).render(SluiceException.illegalArgument(text));
+        RestResponse answer = new Presentation(true, false, new FilterPath(List.of()), false)
+                .render(SluiceException.illegalArgument(text));
         assertThat(Json.parse(answer.body()).at("/error/reason").asText()).isEqualTo(text);
     }
 
     @Test
     void anErrorThatAnEndpointReturnsIsNotFilteredButADocumentThatLooksLikeOneIs() {
         Route route = Route.named("get", Role.READ).on("GET", "/").to(_ -> new CompletableFuture<>());
-        Presentation onlyIds = new Presentation(false, true, new FilterPath(List.of("_id")));
+        Presentation onlyIds = new Presentation(false, true, new FilterPath(List.of("_id")), false);
         JsonNode error = Errors.body(SluiceException.illegalArgument("bad price"));
         IntFunction<JsonNode> shownWith =
                 status -> Json.parse(onlyIds.render(route, RestResponse.json(status, error), MemoryClaim.uncounted())
@@ -36,6 +38,20 @@ class PresentationTest {
         assertThat(shownWith.apply(400).at("/error/reason").asText()).isEqualTo("bad price");
         assertThat(shownWith.apply(400).at("/error/stack_trace").asText()).contains("bad price");
         assertThat(shownWith.apply(200)).isEmpty();
+    }
+
+    @Test
+    void onlyTheHighLevelClientGetsAFailedBulksItemsInsideItsError() {
+        Route route =
+                Route.named("bulk", Role.WRITE).on("POST", "/").failsByItem().to(_ -> new CompletableFuture<>());
+        JsonNode failure = tree("{\"error\":{\"type\":\"down\"},\"status\":503,\"took\":1,\"items\":[{}]}");
+        Function<String, JsonNode> shownTo =
+                agent -> Json.parse(Presentation.of(new RestRequest("POST", Map.of(), new byte[0]), agent)
+                        .render(route, RestResponse.json(503, failure), MemoryClaim.uncounted())
+                        .body());
+        assertThat(shownTo.apply("Apache-HttpAsyncClient/5.4 (Java/25)"))
+                .isEqualTo(tree("{\"error\":{\"type\":\"down\",\"items\":[{}]},\"status\":503}"));
+        assertThat(shownTo.apply("opensearch-java/3.1.0")).isEqualTo(failure);
     }
 
     @Test

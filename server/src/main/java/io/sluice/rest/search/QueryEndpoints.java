@@ -63,17 +63,19 @@ record QueryEndpoints(Searches searches) {
                     return Cancellable.then(
                             search(request, Json.object().set("query", itself)).answer(),
                             found -> found.gathered().page().isEmpty()
-                                    ? CompletableFuture.completedFuture(RestResponse.json(404, reply))
+                                    ? CompletableFuture.completedFuture(
+                                            AnswerAge.of(List.of(found)).respond(404, reply))
                                     : search(request, explained)
                                             .respond(
-                                                    (answer, _) -> withExplanation(
-                                                            reply,
-                                                            answer.gathered().page()),
+                                                    (answer, json) -> withExplanation(reply.deepCopy(), answer, json),
                                                     _ -> {}));
                 });
     }
 
-    private static byte[] withExplanation(ObjectNode reply, List<Hit> hits) {
+    private static byte[] withExplanation(ObjectNode reply, Answer answer, byte[] json) {
+        List<Hit> hits = answer.gathered().page();
+        if (answer.style().staleness())
+            reply.set(AnswerAge.FIELD, Json.parse(json).get(AnswerAge.FIELD));
         reply.put("matched", !hits.isEmpty());
         if (hits.isEmpty())
             reply.putObject("explanation")
@@ -124,7 +126,7 @@ record QueryEndpoints(Searches searches) {
                     .addObject()
                     .put("index", index)
                     .put("valid", true));
-        return RestResponse.ok(reply);
+        return AnswerAge.of(List.of(answer)).respond(200, reply);
     }
 
     /** The high-level Java client cannot read a verdict without {@code _shards}. */

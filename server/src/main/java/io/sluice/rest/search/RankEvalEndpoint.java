@@ -163,10 +163,16 @@ record RankEvalEndpoint(Searches searches) {
                 .mapToDouble(one -> one.get("metric_score").asDouble())
                 .average()
                 .orElse(Double.NaN);
-        return Json.object()
+        ObjectNode summary = Json.object()
                 .put("metric_score", mean)
                 .<ObjectNode>set("details", details)
                 .set("failures", failures);
+        answers.valueStream()
+                .filter(answer -> answer.has(AnswerAge.FIELD))
+                .mapToLong(answer -> answer.get(AnswerAge.FIELD).asLong())
+                .max()
+                .ifPresent(oldest -> summary.put(AnswerAge.FIELD, oldest));
+        return summary;
     }
 
     private static ObjectNode quality(JsonNode hits, Map<Judged, Integer> ratings, RankMetric metric) {

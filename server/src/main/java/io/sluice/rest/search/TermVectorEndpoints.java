@@ -12,9 +12,11 @@ import io.sluice.json.JsonSize;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
+import io.sluice.search.answer.Answer;
 import io.sluice.search.message.SearchBody;
 import io.sluice.search.suggest.TermVectors;
 import io.sluice.security.Role;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,12 +30,19 @@ record TermVectorEndpoints(Searches searches) {
                         .on("GET POST", "/{index}/_termvectors")
                         .params("routing")
                         .body()
-                        .to(request -> Cancellable.map(vectorsOf(request.json(), request), RestResponse::ok)),
+                        .to(this::ofOne),
                 Route.named("mtermvectors", Role.READ)
                         .on("GET POST", "/_mtermvectors", "/{index}/_mtermvectors")
                         .params("routing")
                         .body()
                         .to(this::ofEach));
+    }
+
+    private CompletableFuture<RestResponse> ofOne(RestRequest request) {
+        List<Answer> answers = new ArrayList<>();
+        return Cancellable.map(
+                vectorsOf(request.json(), request, answers),
+                reply -> AnswerAge.of(answers).respond(200, reply));
     }
 
     private CompletableFuture<RestResponse> ofEach(RestRequest request) {
@@ -42,15 +51,16 @@ record TermVectorEndpoints(Searches searches) {
         options.finish();
         if (entries.isEmpty() || entries.size() > MAX_DOCS)
             throw options.error("needs from 1 to " + MAX_DOCS + " [docs]");
+        List<Answer> answers = new ArrayList<>();
         ObjectNode reply = Json.object();
         CompletableFuture<ArrayNode> docs = CompletableFuture.completedFuture(reply.putArray("docs"));
         for (JsonNode entry : entries)
-            docs = Cancellable.then(docs, done -> Cancellable.map(vectorsOrError(entry, request), done::add));
-        return Cancellable.map(docs, _ -> RestResponse.ok(reply));
+            docs = Cancellable.then(docs, done -> Cancellable.map(vectorsOrError(entry, request, answers), done::add));
+        return Cancellable.map(docs, _ -> AnswerAge.of(answers).respond(200, reply));
     }
 
-    private CompletableFuture<ObjectNode> vectorsOrError(JsonNode entry, RestRequest request) {
-        return Cancellable.recover(vectorsOf(entry, request), failure -> {
+    private CompletableFuture<ObjectNode> vectorsOrError(JsonNode entry, RestRequest request, List<Answer> answers) {
+        return Cancellable.recover(vectorsOf(entry, request, answers), failure -> {
             SluiceException cause = Errors.explain(failure);
             if (cause.status() != 404) return CompletableFuture.failedFuture(failure);
             return CompletableFuture.completedFuture(Json.object()
@@ -65,7 +75,8 @@ record TermVectorEndpoints(Searches searches) {
         return index;
     }
 
-    private CompletableFuture<ObjectNode> vectorsOf(JsonNode entry, RestRequest request) {
+    /** @param answers is given the one that they come from */
+    private CompletableFuture<ObjectNode> vectorsOf(JsonNode entry, RestRequest request, List<Answer> answers) {
         if (!entry.has("doc") || entry.has("_id"))
             throw SluiceException.illegalArgument("term vectors need a [doc], and do not support an [_id]");
         ObjectNode body = Json.object().put("size", 0);
@@ -85,6 +96,7 @@ record TermVectorEndpoints(Searches searches) {
         return Cancellable.then(
                 searches.single(index, request.user().scope()),
                 target -> Cancellable.map(searches.of(asked, search, false).answer(), answer -> {
+                    answers.add(answer);
                     byte[] rendered = answer.render().body();
                     request.memory().add(JsonSize.of(rendered).treeBytes());
                     JsonNode found = Json.parse(rendered);
