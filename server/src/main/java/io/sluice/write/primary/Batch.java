@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import io.sluice.write.StoredValues;
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.Amendment;
 import io.sluice.index.folder.DiskHeadroom;
@@ -510,7 +511,7 @@ final class Batch {
                 loadedBytes.addAndGet(Math.max(0, decision.sourceBytes() - (old == null ? 0 : old.length)));
             return decision;
         } catch (RuntimeException e) {
-            LOG.error("a document could not be parsed", e);
+            LOG.error("a document could not be parsed", StoredValues.traceOf(e));
             return new Decision.Answer(new Outcome.Failed(SluiceException.mapping("failed to parse: " + e)));
         }
     }

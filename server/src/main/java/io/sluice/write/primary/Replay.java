@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import io.sluice.write.StoredValues;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.Amendment;
@@ -233,8 +234,7 @@ final class Replay {
         } catch (RuntimeException e) {
             LOG.warn(
                     "the document at sequence number {} no longer fits its mapping; only its id and source are kept",
-                    document.revision().seqNo(),
-                    e);
+                    document.revision().seqNo(), StoredValues.traceOf(e));
             documents.index(document, List.of(), IndexedBy.UNKNOWN);
         }
     }
