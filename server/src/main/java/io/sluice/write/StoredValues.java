@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 public final class StoredValues {
     /** Where a reason begins to quote a value, or something that a script has made of one. */
     private static final Pattern QUOTE = Pattern.compile(
-            "\\. Preview of field's value|, but was |(?<=^failed to parse):"
+            "\\. Preview of field's value|, but was |(?<=^failed to parse|^failed to create query):"
                     + "|(?<=^Operation type|^Invalid index name|^Validation Failed: 1: id|is not negative) (but was )?\\[");
 
     private static final String NOT_SHOWN = ". The value is not valid there, and is not shown";

@@ -58,7 +58,7 @@ public record Gate(Supplier<Catalog> catalog) {
         }
     }
 
-    /** For a request that was admitted, once its body is here. */
+    /** For a request that was admitted, once its body is here. Without it, an error about an alias could say what has that name. */
     public void checkBody(User user, String route, byte[] body) {
         if (user.role() != null || body.length == 0) return;
         Rule rule = RouteRules.of(route);

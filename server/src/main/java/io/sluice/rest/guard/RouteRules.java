@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * What each route needs of a key or token, by the route's name. One that is not here is refused to all but admins, and fails {@code
  * AccessIT}.
  *
- * <p>The {@link Gate} checks the names in a path. A handler gets the rest from {@code IndexParams}, whose expressions carry the
- * request's scope, and must pass any name that it takes from a body to {@code IndexResolver.requireWithin}.
+ * <p>The {@link Gate} refuses early by the names in a path. What counts is checked later: each lookup of {@code IndexResolver} takes the
+ * request's scope, and {@code Effects} holds each change of the catalog to its rights.
  */
 public final class RouteRules {
     private static final Map<String, Rule> RULES = new HashMap<>();
