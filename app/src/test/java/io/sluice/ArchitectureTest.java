@@ -118,32 +118,57 @@ final class ArchitectureTest {
     }
 
     /** No name can be looked up without a scope, so a new handler or job could only go wrong by giving one that limits nothing. */
-@Test
-void onlyTheseReachIndicesBeyondTheirSendersScope() {
-List<String> allowed = List.of(
-// They work out a scope, or are given one before any name is used.
-"Gate", "Rule", "DocumentRequest", "WriteRequest",
-// Their routes need a privilege for the whole cluster.
-"PlacementEndpoints", "StatusEndpoints", "SnapshotBodies", "SnapshotEndpoints",
-// They watch the health of indices that have been checked, or list the sender's own views.
-"BranchJob", "RebuildJob", "SwitchRequest", "OpenCloseEndpoints", "FixedViewEndpoints");
-assertThat(usersOf(List.of("Scope.ALL", "IndexExpression.EVERYTHING"), "rest", "job")).isSubsetOf(allowed);
-}
+    @Test
+    void onlyTheseReachIndicesBeyondTheirSendersScope() {
+        List<String> allowed = List.of(
+                // They work out a scope, or are given one before any name is used.
+                "Gate",
+                "Rule",
+                "DocumentRequest",
+                "WriteRequest",
+                // Their routes need a privilege for the whole cluster.
+                "PlacementEndpoints",
+                "StatusEndpoints",
+                "SnapshotBodies",
+                "SnapshotEndpoints",
+                // They watch the health of indices that have been checked, or list the sender's own views.
+                "BranchJob",
+                "RebuildJob",
+                "SwitchRequest",
+                "OpenCloseEndpoints",
+                "FixedViewEndpoints");
+        assertThat(usersOf(List.of("Scope.ALL", "IndexExpression.EVERYTHING"), "rest", "job"))
+                .isSubsetOf(allowed);
+    }
 
-/** Only terms that name their request are held to its rights, and audited. */
-@Test
-void everyHandlerChangesTheCatalogAsItsRequest() {
-assertThat(usersOf(List.of("ChangeTerms.asked", "ChangeTerms.onTheWay", "ChangeTerms.NONE", "ChangeTerms.<init>", "CatalogService.update", "ChangeAuthor.CLUSTER", "Rights.ALL"), "rest"))
-.containsOnly("ChangeRequests", "ByQueryEndpoints");
-}
+    /** Only terms that name their request are held to its rights, and audited. */
+    @Test
+    void everyHandlerChangesTheCatalogAsItsRequest() {
+        assertThat(usersOf(
+                        List.of(
+                                "ChangeTerms.asked",
+                                "ChangeTerms.onTheWay",
+                                "ChangeTerms.NONE",
+                                "ChangeTerms.<init>",
+                                "CatalogService.update",
+                                "ChangeAuthor.CLUSTER",
+                                "Rights.ALL"),
+                        "rest"))
+                .containsOnly("ChangeRequests", "ByQueryEndpoints");
+    }
 
-private static List<String> usersOf(List<String> members, String... topPackages) {
-return CLASSES.stream().filter(origin -> List.of(topPackages).contains(topPackage(origin)))
-.filter(origin -> origin.getAccessesFromSelf().stream().anyMatch(access -> members.contains(access.getTargetOwner().getSimpleName() + "." + access.getName())))
-.map(JavaClass::getSimpleName).toList();
-}
+    private static List<String> usersOf(List<String> members, String... topPackages) {
+        return CLASSES.stream()
+                .filter(origin -> List.of(topPackages).contains(topPackage(origin)))
+                .filter(origin -> origin.getAccessesFromSelf().stream()
+                        .anyMatch(access ->
+                                members.contains(access.getTargetOwner().getSimpleName() + "." + access.getName())))
+                .map(JavaClass::getSimpleName)
+                .toList();
+    }
 
-@Test void replicationKnowsNeitherLuceneNorSockets() {
+    @Test
+    void replicationKnowsNeitherLuceneNorSockets() {
         noClasses()
                 .that()
                 .resideInAnyPackage("..replication..", "io.sluice.format", "io.sluice.shard", "io.sluice.blob")

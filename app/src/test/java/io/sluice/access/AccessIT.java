@@ -1,6 +1,5 @@
 package io.sluice.access;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static io.sluice.Waiting.eventually;
 import static io.sluice.access.Sender.role;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,6 +37,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -340,21 +340,26 @@ class AccessIT {
     }
 
     @Test
-void aBoostNamesOnlyTheIndicesThatAreSearched() {
-Sender u = admin.withKeyFor(role("u-*", "all"));
-u.send("POST /u-items/_bulk?refresh", "{'index':{}}\n{'n':1}\n".repeat(500)).ok();
-AtomicInteger round = new AtomicInteger();
+    void aBoostNamesOnlyTheIndicesThatAreSearched() {
+        Sender u = admin.withKeyFor(role("u-*", "all"));
+        u.send("POST /u-items/_bulk?refresh", "{'index':{}}\n{'n':1}\n".repeat(500))
+                .ok();
+        AtomicInteger round = new AtomicInteger();
 
-eventually(() -> {
-String slow = "long s = " + round.incrementAndGet() + "; for (int i = 0; i < 100000; i++) { s += i } return s > 0";
-var search = CompletableFuture.runAsync(() -> u.send("POST /u-items/_search", "{'indices_boost':[{'_all':2}],'query':{'script':{'script':'" + slow + "'}}}"));
-StringBuilder seen = new StringBuilder();
-while (!search.isDone()) seen.append(u.send("GET /_tasks?detailed").body());
-assertThat(seen).contains("indices_boost").doesNotContain(THEIRS);
-});
-}
+        eventually(() -> {
+            String slow = "long s = " + round.incrementAndGet()
+                    + "; for (int i = 0; i < 100000; i++) { s += i } return s > 0";
+            var search = CompletableFuture.runAsync(() -> u.send(
+                    "POST /u-items/_search",
+                    "{'indices_boost':[{'_all':2}],'query':{'script':{'script':'" + slow + "'}}}"));
+            StringBuilder seen = new StringBuilder();
+            while (!search.isDone()) seen.append(u.send("GET /_tasks?detailed").body());
+            assertThat(seen).contains("indices_boost").doesNotContain(THEIRS);
+        });
+    }
 
-@Test void queriesThatAreWrappedOrStoredLookNothingUp() {
+    @Test
+    void queriesThatAreWrappedOrStoredLookNothingUp() {
         String lookup = "{'terms':{'tag':{'index':'b-live','id':'1','path':'tag'}}}";
         String wrapped =
                 Base64.getEncoder().encodeToString(lookup.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
@@ -634,25 +639,34 @@ assertThat(seen).contains("indices_boost").doesNotContain(THEIRS);
         }
 
         @Test
-void aKeyTakesOverTheJobsOfTheOneThatItReplaces() {
-JsonNode key = admin.makeKey(role("v-*", "all"), "").ok();
-Sender old = admin.holding(key);
-Sender next = admin.withKeyFor(role("v-*", "all"));
-Sender weaker = admin.withKeyFor(role("v-*", "read write"));
-old.send("POST /v-1/_bulk?refresh", "{'index':{}}\n{'n':1}\n".repeat(500)).ok();
-String rebuild = "/_tasks/" + old.send("POST /v-1/_rebuild/v-2").ok().path("task").asText();
-String update = "/_tasks/" + old.send("POST /v-1/_update_by_query?wait_for_completion=false&requests_per_second=1&scroll_size=1").ok().path("task").asText();
-next.send("GET " + rebuild).ok();
-assertThat(next.send("GET " + update).status()).isEqualTo(404);
+        void aKeyTakesOverTheJobsOfTheOneThatItReplaces() {
+            JsonNode key = admin.makeKey(role("v-*", "all"), "").ok();
+            Sender old = admin.holding(key);
+            Sender next = admin.withKeyFor(role("v-*", "all"));
+            Sender weaker = admin.withKeyFor(role("v-*", "read write"));
+            old.send("POST /v-1/_bulk?refresh", "{'index':{}}\n{'n':1}\n".repeat(500))
+                    .ok();
+            String rebuild = "/_tasks/"
+                    + old.send("POST /v-1/_rebuild/v-2").ok().path("task").asText();
+            String update = "/_tasks/"
+                    + old.send(
+                                    "POST /v-1/_update_by_query?wait_for_completion=false&requests_per_second=1&scroll_size=1")
+                            .ok()
+                            .path("task")
+                            .asText();
+            next.send("GET " + rebuild).ok();
+            assertThat(next.send("GET " + update).status()).isEqualTo(404);
 
-admin.send("DELETE /_security/api_key", "{'ids':[" + key.path("id") + "],'keep_jobs':true}").ok();
-for (String task : List.of(update, rebuild)) {
-assertThat(weaker.send("GET " + task).status()).isEqualTo(404);
-next.send("POST " + task + "/_cancel").ok();
-}
-}
+            admin.send("DELETE /_security/api_key", "{'ids':[" + key.path("id") + "],'keep_jobs':true}")
+                    .ok();
+            for (String task : List.of(update, rebuild)) {
+                assertThat(weaker.send("GET " + task).status()).isEqualTo(404);
+                next.send("POST " + task + "/_cancel").ok();
+            }
+        }
 
-@Test void openSearchsClientTakesAKeyAsAPassword() throws IOException {
+        @Test
+        void openSearchsClientTakesAKeyAsAPassword() throws IOException {
             JsonNode key = admin.makeKey(role("a-*", "read"), "").ok();
             var connections = PoolingAsyncClientConnectionManagerBuilder.create()
                     .setTlsStrategy(ClientTlsStrategyBuilder.create()

@@ -54,7 +54,8 @@ final class ErasureIT {
                     .ok();
         }
         failOnThePerson();
-cluster.call("PUT", "/_snapshot/bucket/monday?wait_for_completion=true", "{\"indices\": \"items-1,neighbor\"}").ok();
+        cluster.call("PUT", "/_snapshot/bucket/monday?wait_for_completion=true", "{\"indices\": \"items-1,neighbor\"}")
+                .ok();
 
         try (var store = new S3BlobStore(TestSettings.unsecured(List.of(URI.create(cluster.url("store"))), "test"))) {
             assertThat(keys(store)).anyMatch(key -> namesThePerson(store, key));
@@ -78,24 +79,30 @@ cluster.call("PUT", "/_snapshot/bucket/monday?wait_for_completion=true", "{\"ind
     }
 
     /** Each kind of job, by the document, a script and a query. Their records, and the index that refused the copies, outlast the erasure. */
-private void failOnThePerson() {
-String numbers = "{\"mappings\": {\"properties\": {\"seller\": {\"type\": \"long\"}}}}";
-cluster.createIndex("trial", numbers);
-String query = "\"query\": {\"term\": {\"seller\": \"" + PERSON + "\"}}";
-String script = "\"script\": \"if (ctx._source.seller == '" + PERSON + "') Long.parseLong(ctx._source.seller)\"";
-String copying = "\"source\": {\"index\": \"items\", " + query + "}, \"dest\": {\"index\": \"trial\"}";
-for (List<String> job : List.of(
-List.of("/_reindex?wait_for_completion=false", "{" + copying + "}"),
-List.of("/_reindex?wait_for_completion=false", "{" + copying + ", " + script + "}"),
-List.of("/items/_update_by_query?wait_for_completion=false", "{" + query + ", " + script + "}"),
-List.of("/items-1/_rebuild/attempt", numbers))) {
-String task = "/_tasks/" + cluster.call("POST", job.getFirst(), job.getLast()).ok().path("task").asText();
-eventually(() -> assertThat(cluster.get(task).ok().findValues("failures")).anyMatch(failures -> !failures.isEmpty()));
-cluster.call("POST", task + "/_cancel?wait_for_completion=true", "");
-}
-}
+    private void failOnThePerson() {
+        String numbers = "{\"mappings\": {\"properties\": {\"seller\": {\"type\": \"long\"}}}}";
+        cluster.createIndex("trial", numbers);
+        String query = "\"query\": {\"term\": {\"seller\": \"" + PERSON + "\"}}";
+        String script =
+                "\"script\": \"if (ctx._source.seller == '" + PERSON + "') Long.parseLong(ctx._source.seller)\"";
+        String copying = "\"source\": {\"index\": \"items\", " + query + "}, \"dest\": {\"index\": \"trial\"}";
+        for (List<String> job : List.of(
+                List.of("/_reindex?wait_for_completion=false", "{" + copying + "}"),
+                List.of("/_reindex?wait_for_completion=false", "{" + copying + ", " + script + "}"),
+                List.of("/items/_update_by_query?wait_for_completion=false", "{" + query + ", " + script + "}"),
+                List.of("/items-1/_rebuild/attempt", numbers))) {
+            String task = "/_tasks/"
+                    + cluster.call("POST", job.getFirst(), job.getLast())
+                            .ok()
+                            .path("task")
+                            .asText();
+            eventually(() -> assertThat(cluster.get(task).ok().findValues("failures"))
+                    .anyMatch(failures -> !failures.isEmpty()));
+            cluster.call("POST", task + "/_cancel?wait_for_completion=true", "");
+        }
+    }
 
-private static List<String> keys(BlobStore store) {
+    private static List<String> keys(BlobStore store) {
         BlobStore.Page all = store.list("", null).join();
         assertThat(all.continuation()).isNull();
         return all.entries().stream().map(BlobStore.Entry::key).toList();

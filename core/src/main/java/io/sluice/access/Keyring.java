@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,10 +50,13 @@ public record Keyring(@Tag(1) List<ApiKey> keys, @Tag(2) List<NamedRole> roles) 
         return null;
     }
 
-    /** With one more key, or a 400 if there is no room. Keys that had ended by {@code now} make way, the longest ended first. */
-    public Keyring with(ApiKey key, boolean byAdmin, long now) {
-        List<ApiKey> live =
-                keys.stream().filter(other -> other.endAt(now) == null).toList();
+    /**
+     * With one more key, or a 400 if there is no room. Keys that had ended by {@code now} make way, the longest ended first. But one
+     * whose jobs go on stays, so that it can still be revoked, and so that a job whose key is missing knows that it must end.
+     */
+    public Keyring with(ApiKey key, boolean byAdmin, long now, Predicate<ApiKey> hasJobs) {
+        Predicate<ApiKey> inUse = other -> other.endAt(now) == null || (!other.cancelsJobs() && hasJobs.test(other));
+        List<ApiKey> live = keys.stream().filter(inUse).toList();
         long bytes = key.bytes() + bytesOf(live.stream());
         if (bytes > MAX_KEY_BYTES) throw full("the cluster's keys", MAX_KEY_BYTES);
         if (!byAdmin
@@ -64,6 +68,7 @@ public record Keyring(@Tag(1) List<ApiKey> keys, @Tag(2) List<NamedRole> roles) 
         List<ApiKey> next = new ArrayList<>(live);
         next.add(key);
         for (ApiKey ended : endedLately(now)) {
+            if (inUse.test(ended)) continue;
             bytes += ended.bytes();
             if (bytes <= MAX_KEY_BYTES) next.add(ended);
         }

@@ -59,6 +59,7 @@ final class SnapshotRetention {
             if (!snapshot.is(State.SUCCESS)) continue;
             IndexMetadata index = catalog.byUuid(snapshot.indexUuid());
             boolean isLast = haveNewer.add(snapshot.indexUuid());
+            long ofSuccessor = ofSuccessors.getOrDefault(snapshot.indexUuid(), Long.MAX_VALUE);
             long since = expiry.mendedStamp(Stage.of(snapshot), snapshot.sinceMillis());
             if (since != snapshot.sinceMillis()) {
                 holds = snapshot.retainedFrom(holds, since);
@@ -70,14 +71,10 @@ final class SnapshotRetention {
                         holds,
                         Math.max(since, expiry.latestNow()),
                         Math.max(snapshot.retentionMillis(), AFTER_DELETION.toMillis()));
-            else if (expiry.isOlder(
-                    Stage.of(snapshot),
-                    snapshot.sinceMillis(),
-                    snapshot.outlivesIndex()
-                            ? Math.min(
-                                    snapshot.retentionMillis(),
-                                    ofSuccessors.getOrDefault(snapshot.indexUuid(), Long.MAX_VALUE))
-                            : snapshot.retentionMillis())) holds = holds.without(snapshot.entry());
+            else if (snapshot.outlivesIndex() && ofSuccessor < snapshot.retentionMillis())
+                holds = snapshot.outlivingIndex(holds, snapshot.sinceMillis(), ofSuccessor);
+            else if (expiry.isOlder(Stage.of(snapshot), snapshot.sinceMillis(), snapshot.retentionMillis()))
+                holds = holds.without(snapshot.entry());
         }
         return catalog.with(holds);
     }

@@ -84,7 +84,7 @@ final class KeyringTest {
         List<ApiKey> line = new ArrayList<>();
         for (String maker = "admin"; line.size() < 5; maker = line.getLast().id()) {
             line.add(order("{'cluster':['all']}", 0).carryOut(KeySecret.random(random), maker, ADMIN, keys, 1));
-            keys = keys.with(line.getLast(), true, 1);
+            keys = keys.with(line.getLast(), true, 1, _ -> false);
         }
         Keyring revoked = keys.revoking(List.of(line.get(1)), 2, false);
 
@@ -110,25 +110,40 @@ final class KeyringTest {
     void aTeamCannotTakeAllTheRoomAndEndedKeysMakeWay() {
         Keyring[] keys = {Keyring.EMPTY};
         assertThatThrownBy(() -> {
-                    while (true) keys[0] = keys[0].with(large("jwt:ann", 1), false, 1);
+                    while (true) keys[0] = keys[0].with(large("jwt:ann", 1), false, 1, _ -> false);
                 })
                 .hasMessageContaining("made by [jwt:ann]");
         assertThatThrownBy(() -> {
-                    while (true) keys[0] = keys[0].with(large("admin", 1), true, 1);
+                    while (true) keys[0] = keys[0].with(large("admin", 1), true, 1, _ -> false);
                 })
                 .hasMessageContaining("the cluster's keys");
         int most = keys[0].keys().size();
         Keyring revoked = keys[0].revoking(keys[0].keys(), 2, false);
 
-        assertThat(revoked.with(large("admin", 3), true, 3).keys()).hasSize(most);
-        assertThat(revoked.with(large("admin", 8 * DAY), true, 8 * DAY).keys()).hasSize(1);
+        assertThat(revoked.with(large("admin", 3), true, 3, _ -> false).keys()).hasSize(most);
+        assertThat(revoked.with(large("admin", 8 * DAY), true, 8 * DAY, _ -> false)
+                        .keys())
+                .hasSize(1);
     }
 
     @Test
     void aKeyThatIsMadeUnderAClockThatHasSteppedAheadEndsNoOther() {
         ApiKey storefront = order(READER, 7 * DAY).carryOut(KeySecret.random(random), "admin", ADMIN, Keyring.EMPTY, 1);
-        Keyring keys = Keyring.EMPTY.with(storefront, true, 1);
-        assertThat(keys.with(large("admin", 30 * DAY), true, 2).keys()).contains(storefront);
+        Keyring keys = Keyring.EMPTY.with(storefront, true, 1, _ -> false);
+        assertThat(keys.with(large("admin", 30 * DAY), true, 2, _ -> false).keys())
+                .contains(storefront);
+    }
+
+    @Test
+    void aKeyStaysListedWhileItsJobsGoOn() {
+        Keyring one = Keyring.EMPTY.with(large("admin", 1), true, 1, _ -> true);
+        Keyring kept = one.revoking(one.keys(), 2, true);
+        Keyring cancelled = one.revoking(one.keys(), 2, false);
+        ApiKey later = large("admin", 8 * DAY);
+
+        assertThat(kept.with(later, true, 8 * DAY, _ -> true).keys()).hasSize(2);
+        assertThat(kept.with(later, true, 8 * DAY, _ -> false).keys()).containsExactly(later);
+        assertThat(cancelled.with(later, true, 8 * DAY, _ -> true).keys()).containsExactly(later);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.sluice.job;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.ApiKey;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Formats;
 import io.sluice.blob.Bucket;
@@ -40,6 +41,7 @@ public final class JobService implements AutoCloseable {
     private static final long POLL_MILLIS = 2_000;
 
     private final JobStore store;
+    private final CatalogService catalogs;
     private final ClusterView cluster;
     private final JobRegistry registry;
     private final JobRunners runners;
@@ -50,6 +52,7 @@ public final class JobService implements AutoCloseable {
 
     public JobService(Fibers fibers, Bucket bucket, Transport transport, ClusterView cluster, CatalogService catalogs) {
         this.cluster = cluster;
+        this.catalogs = catalogs;
         this.runners = new JobRunners(fibers, bucket, transport, cluster, catalogs);
         this.store = runners.store();
         this.registry = new JobRegistry(catalogs, new EntryWriter(catalogs, transport, cluster));
@@ -185,6 +188,11 @@ public final class JobService implements AutoCloseable {
             var _ = registry.startAdding(id);
         }
         return found;
+    }
+
+    /** The API key that started it, if one did and is still listed. */
+    public @Nullable ApiKey keyOf(JobRecord.Label job) {
+        return catalogs.current().extensions().keyring().key(job.caller().user());
     }
 
     /** What a job that has not ended was started with. */

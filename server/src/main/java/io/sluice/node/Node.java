@@ -412,7 +412,7 @@ final class Node {
                                         jobs)
                                 .routes(),
                         search.routes(),
-                        new SecurityEndpoints(resolver, new CatalogEditor(catalog, writes)).routes())
+                        new SecurityEndpoints(resolver, new CatalogEditor(catalog, writes), jobs).routes())
                 .flatMap(List::stream)
                 .toList();
     }

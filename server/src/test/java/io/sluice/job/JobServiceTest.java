@@ -1,14 +1,11 @@
 package io.sluice.job;
 
-import io.sluice.failure.Errors;
-import io.sluice.rest.AuditNotes;
-import io.sluice.rest.RequestAuthor;
-import io.sluice.access.Scope;
-import io.sluice.access.Rights;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.Rights;
+import io.sluice.access.Scope;
 import io.sluice.binary.UnknownFieldException;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
@@ -22,9 +19,12 @@ import io.sluice.catalog.JobEntry;
 import io.sluice.catalog.Rebuild;
 import io.sluice.cluster.FakeView;
 import io.sluice.error.SluiceException;
+import io.sluice.failure.Errors;
 import io.sluice.format.JobPart;
 import io.sluice.json.Json;
 import io.sluice.load.Caller;
+import io.sluice.rest.AuditNotes;
+import io.sluice.rest.RequestAuthor;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Expiry;
@@ -124,41 +124,51 @@ class JobServiceTest {
     }
 
     @Test
-void aJobIsCancelledIfItsKeyHasLeftTheList() {
-JobService.Started job = startAs("key-3fa1c2d4e5b60718", Rights.ALL, (_, run) -> {
-run.pauseWhile(() -> true);
-return Json.object().put("cancelled", run.wishes().cancelled());
-});
+    void aJobIsCancelledIfItsKeyHasLeftTheList() {
+        JobService.Started job = startAs("key-3fa1c2d4e5b60718", Rights.ALL, (_, run) -> {
+            run.pauseWhile(() -> true);
+            return Json.object().put("cancelled", run.wishes().cancelled());
+        });
 
-assertThat(job.ending().get().result().path("cancelled").asBoolean()).isTrue();
-}
+        assertThat(job.ending().get().result().path("cancelled").asBoolean()).isTrue();
+    }
 
-@Test
-void aLaterRunnerChangesTheCatalogOnlyWithinItsSendersRights() {
-Scope own = new Scope(List.of(new Scope.Limit("manage", List.of("own-*"))));
-CompletableFuture<Long> left = new CompletableFuture<>();
-startAs("jwt:ann", new Rights(own, own, false), (_, run) -> {
-left.complete(run.id());
-throw new CancellationException();
-});
-second.register("count", (_, run) -> {
-try {
-var _ = run.fence().around(known -> known.without(catalog.index())).apply(catalog.current());
-return Json.object();
-} catch (SluiceException refusal) {
-return Errors.body(refusal);
-}
-});
+    @Test
+    void aLaterRunnerChangesTheCatalogOnlyWithinItsSendersRights() {
+        Scope own = new Scope(List.of(new Scope.Limit("manage", List.of("own-*"))));
+        CompletableFuture<Long> left = new CompletableFuture<>();
+        startAs("jwt:ann", new Rights(own, own, false), (_, run) -> {
+            left.complete(run.id());
+            throw new CancellationException();
+        });
+        second.register("count", (_, run) -> {
+            try {
+                var _ = run.fence()
+                        .around(known -> known.without(catalog.index()))
+                        .apply(catalog.current());
+                return Json.object();
+            } catch (SluiceException refusal) {
+                return Errors.body(refusal);
+            }
+        });
 
-assertThat(resultOf(left.join()).path("status").asInt()).isEqualTo(403);
-}
+        assertThat(resultOf(left.join()).path("status").asInt()).isEqualTo(403);
+    }
 
-private JobService.Started startAs(String user, Rights rights, JobKind kind) {
-ChangeTerms terms = ChangeTerms.NONE.by(new RequestAuthor(rights, AuditNotes.NONE));
-return first.start("count", "", new JobRequest(new Caller(user, "", ""), Deadline.NONE, () -> true, terms), JobRecord.Wishes.UNLIMITED, new byte[] {5}, Json.object(), kind);
-}
+    private JobService.Started startAs(String user, Rights rights, JobKind kind) {
+        ChangeTerms terms = ChangeTerms.NONE.by(new RequestAuthor(rights, AuditNotes.NONE));
+        return first.start(
+                "count",
+                "",
+                new JobRequest(new Caller(user, "", ""), Deadline.NONE, () -> true, terms),
+                JobRecord.Wishes.UNLIMITED,
+                new byte[] {5},
+                Json.object(),
+                kind);
+    }
 
-@Test void aJobIsNotCancelledOnceThatRequestsTimeHasRunOut() {
+    @Test
+    void aJobIsNotCancelledOnceThatRequestsTimeHasRunOut() {
         CompletableFuture<ObjectNode> paused = new CompletableFuture<>();
         long id = start(first, (_, _) -> paused.join()).label().id();
         AtomicLong left = new AtomicLong(1);

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The deletions of a bulk that has so many that it goes into the audit log. */
-record MassDeletion(List<WriteRequest> deletions, AuditNotes audit) {
+record MassDeletion(List<WriteRequest> bulk, List<WriteRequest> deletions, AuditNotes audit) {
     private static final int MANY = 1_000;
 
     /** Until they have been looked up, names are whatever their sender has made up. */
@@ -25,7 +25,7 @@ record MassDeletion(List<WriteRequest> deletions, AuditNotes audit) {
                 writes.stream().filter(write -> write.verb() == Verb.DELETE).toList();
         if (all.size() < MANY) return null;
         var sent = new MassDeletion(
-                all.stream().filter(write -> write.outcome == null).toList(), audit);
+                writes, all.stream().filter(write -> write.outcome == null).toList(), audit);
         if (sent.deletions.isEmpty()) return null;
         sent.note(
                 sent.deletions.size(),
@@ -38,12 +38,12 @@ record MassDeletion(List<WriteRequest> deletions, AuditNotes audit) {
     /** Notes those that were not refused, and every index that they reached. */
     void onOutcomes() {
         List<WriteRequest> taken =
-                deletions.stream().filter(MassDeletion::mayHaveDeleted).toList();
+                deletions.stream().filter(MassDeletion::mayHaveBeenApplied).toList();
         note(taken.size(), namesOf(taken));
-        audit.onOutcome(!taken.isEmpty());
+        audit.onOutcome(bulk.stream().anyMatch(MassDeletion::mayHaveBeenApplied));
     }
 
-    private static boolean mayHaveDeleted(WriteRequest write) {
+    private static boolean mayHaveBeenApplied(WriteRequest write) {
         SluiceException error = write.error();
         return write.item != null && (error == null || error.status() >= 500);
     }

@@ -1,6 +1,5 @@
 package io.sluice.write.primary;
 
-import io.sluice.write.StoredValues;
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.Amendment;
 import io.sluice.index.folder.DiskHeadroom;
@@ -11,6 +10,7 @@ import io.sluice.write.MarkerKey;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
+import io.sluice.write.StoredValues;
 import io.sluice.write.WriteCondition;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package io.sluice.write.primary;
 
-import io.sluice.write.StoredValues;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.Amendment;
@@ -10,6 +9,7 @@ import io.sluice.mapping.ParsedDocument;
 import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.write.Document;
+import io.sluice.write.StoredValues;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -234,7 +234,8 @@ final class Replay {
         } catch (RuntimeException e) {
             LOG.warn(
                     "the document at sequence number {} no longer fits its mapping; only its id and source are kept",
-                    document.revision().seqNo(), StoredValues.traceOf(e));
+                    document.revision().seqNo(),
+                    StoredValues.traceOf(e));
             documents.index(document, List.of(), IndexedBy.UNKNOWN);
         }
     }

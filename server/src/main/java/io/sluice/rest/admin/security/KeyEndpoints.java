@@ -11,6 +11,8 @@ import io.sluice.access.Keyring;
 import io.sluice.access.RoleDescriptors;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.metadata.Bodies;
+import io.sluice.job.JobRecord;
+import io.sluice.job.JobService;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.json.TimeValues;
@@ -25,14 +27,19 @@ import io.sluice.source.Wildcards;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** {@code _security/api_key}, as in Elasticsearch. An admin sees and revokes every key, and others those that they made. */
-record KeyEndpoints(KeyringEditor keyring) {
+record KeyEndpoints(KeyringEditor keyring, JobService jobs) {
     private static final String PATH = "/_security/api_key";
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final int MAX_NAME_LENGTH = 256;
@@ -82,12 +89,13 @@ record KeyEndpoints(KeyringEditor keyring) {
         User maker = request.user();
         KeySecret secret = KeySecret.random(RANDOM);
         AtomicReference<ApiKey> made = new AtomicReference<>();
-        return keyring.edit(request, keys -> {
+        return CompletableFuture.supplyAsync(this::keysWithJobs, Thread::startVirtualThread)
+                .thenCompose(hasJobs -> keyring.edit(request, keys -> {
                     ApiKey key = order.carryOut(secret, maker.name(), maker.grants(), keys, System.currentTimeMillis());
                     made.set(key);
                     return keys.with(
-                            key, maker.isAdmin(), Clock.SYSTEM.wallReadings().earliestNow());
-                })
+                            key, maker.isAdmin(), Clock.SYSTEM.wallReadings().earliestNow(), hasJobs);
+                }))
                 .thenApply(acknowledged -> {
                     ObjectNode answer = Json.object().put("id", secret.id()).put("name", order.name());
                     long expires = Objects.requireNonNull(made.get()).expiresMillis();
@@ -95,6 +103,20 @@ record KeyEndpoints(KeyringEditor keyring) {
                     answer.put("api_key", secret.secret()).put("encoded", secret.encoded());
                     return RestResponse.ok(acknowledged ? answer : answer.put("acknowledged", false));
                 });
+    }
+
+    /** A job whose record cannot be read may be any key's. It blocks. */
+    private Predicate<ApiKey> keysWithJobs() {
+        try {
+            Set<String> owners = new HashSet<>();
+            for (Optional<JobRecord.Label> job : jobs.unfinishedLabels().values()) {
+                if (job.isEmpty()) return _ -> true;
+                owners.add(job.get().caller().user());
+            }
+            return key -> owners.contains(key.id());
+        } catch (CancellationException _) {
+            return _ -> true;
+        }
     }
 
     private static KeyOrder orderIn(RestRequest request) {

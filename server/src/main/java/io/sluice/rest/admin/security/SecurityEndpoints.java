@@ -3,6 +3,7 @@ package io.sluice.rest.admin.security;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.indices.IndexResolver;
 import io.sluice.indices.metadata.CatalogEditor;
+import io.sluice.job.JobService;
 import io.sluice.json.Json;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
@@ -13,10 +14,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Every route of this package. */
-public record SecurityEndpoints(IndexResolver resolver, CatalogEditor editor) {
+public record SecurityEndpoints(IndexResolver resolver, CatalogEditor editor, JobService jobs) {
     public List<Route> routes() {
         KeyringEditor keyring = new KeyringEditor(resolver, editor);
-        List<Route> routes = new ArrayList<>(new KeyEndpoints(keyring).routes());
+        List<Route> routes = new ArrayList<>(new KeyEndpoints(keyring, jobs).routes());
         routes.addAll(new RoleEndpoints(keyring).routes());
         routes.add(Route.named("security.authenticate", Role.READ)
                 .on("GET", "/_security/_authenticate")

@@ -1,11 +1,17 @@
 package io.sluice.rest.admin.task;
 
+import io.sluice.access.ApiKey;
+import io.sluice.access.IndexPrivilege;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.error.SluiceException;
 import io.sluice.job.JobRecord;
 import io.sluice.job.JobService;
+import io.sluice.job.branch.BranchJobs;
+import io.sluice.job.rebuild.RebuildOrder;
+import io.sluice.load.Caller;
 import io.sluice.rest.RestRequest;
 import io.sluice.runtime.Deadline;
+import io.sluice.security.User;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -15,9 +21,18 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Long jobs as tasks. A job's id names the node that took its request, whichever runs it now. */
-public record JobTasks(JobService jobs) implements TaskSource {
+public record JobTasks(JobService jobs, User viewer) implements TaskSource {
     /** What stands among the silent nodes if the jobs cannot be read. */
     private static final String STORE = "_blob_store";
+
+    public JobTasks(JobService jobs) {
+        this(jobs, User.ANYONE);
+    }
+
+    @Override
+    public TaskSource seenBy(User sender) {
+        return new JobTasks(jobs, sender);
+    }
 
     @Override
     public CompletableFuture<Found> find(TaskFilter filter) {
@@ -75,7 +90,26 @@ public record JobTasks(JobService jobs) implements TaskSource {
                 Thread::startVirtualThread);
     }
 
-    private static TaskState describe(JobRecord job, TaskFilter filter) {
+    /**
+     * A key takes over the jobs that were kept for one that was no stronger. And whoever could send a rebuild or rewind again, and would
+     * get its task, may use that id.
+     */
+    private boolean isTakenOver(JobRecord.Label job, TaskFilter filter) {
+        if (viewer.role() != null || viewer.isAdmin()) return false;
+        ApiKey key = jobs.keyOf(job);
+        if (key != null
+                && key.isRevoked()
+                && !key.cancelsJobs()
+                && viewer.grants().lackOf(key.grants()) == null) return true;
+        if (filter.number() == null
+                || !List.of(RebuildOrder.ACTION, BranchJobs.REWIND).contains(job.action())) return false;
+        return Stream.of(IndexPrivilege.READ, IndexPrivilege.WRITE, IndexPrivilege.MANAGE)
+                .map(viewer.grants()::scope)
+                .allMatch(scope -> scope.covers(RebuildOrder.sourceIn(job.description()))
+                        && scope.covers(RebuildOrder.targetIn(job.description())));
+    }
+
+    private TaskState describe(JobRecord job, TaskFilter filter) {
         JobRecord.Label label = job.label();
         JobRecord.Ending ending = job.ending();
         long untilMillis = ending == null ? System.currentTimeMillis() : ending.atMillis();
@@ -87,7 +121,7 @@ public record JobTasks(JobService jobs) implements TaskSource {
                 label.description(),
                 label.startMillis(),
                 TimeUnit.MILLISECONDS.toNanos(Math.max(0, untilMillis - label.startMillis())),
-                label.caller(),
+                isTakenOver(label, filter) ? new Caller(viewer.name(), "", "") : label.caller(),
                 job.wishes().cancelled(),
                 job.progress()
                         .status()
