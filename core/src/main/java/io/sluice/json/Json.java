@@ -21,13 +21,21 @@ public final class Json {
     /** For answers and exported hits, which have a few levels of their own around a document of any depth. */
     public static final ObjectMapper AROUND_DOCUMENTS = mapper(StreamReadConstraints.DEFAULT_MAX_DEPTH);
 
+    /** For a body that may have a whole file as one string. */
+    private static final ObjectMapper WITH_FILES = mapper(MAX_NESTING, Integer.MAX_VALUE);
+
     private Json() {}
 
     private static ObjectMapper mapper(int maxNesting) {
+        return mapper(maxNesting, StreamReadConstraints.DEFAULT_MAX_STRING_LEN);
+    }
+
+    private static ObjectMapper mapper(int maxNesting, int maxStringLength) {
         return new ObjectMapper(JsonFactory.builder()
                         .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                         .streamReadConstraints(StreamReadConstraints.builder()
                                 .maxNestingDepth(maxNesting)
+                                .maxStringLength(maxStringLength)
                                 .build())
                         .build())
                 .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
@@ -39,8 +47,17 @@ public final class Json {
 
     /** Parses a client's JSON. What is malformed becomes a 400. */
     public static JsonNode parse(byte[] bytes) {
+        return parse(MAPPER, bytes);
+    }
+
+    /** The same, with no limit on the length of a string. */
+    public static JsonNode parseWithFiles(byte[] bytes) {
+        return parse(WITH_FILES, bytes);
+    }
+
+    private static JsonNode parse(ObjectMapper mapper, byte[] bytes) {
         try {
-            return MAPPER.readTree(bytes);
+            return mapper.readTree(bytes);
         } catch (IOException e) {
             throw malformed(e);
         }

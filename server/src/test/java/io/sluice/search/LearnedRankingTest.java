@@ -286,6 +286,10 @@ final class LearnedRankingTest {
                 assertThat(entry.get("name").asText()).isEqualTo("n" + i);
                 assertThat(entry.has("value") ? entry.get("value").floatValue() : null)
                         .isEqualTo(expected);
+                if (expected != null)
+                    assertThat(entry.get("value").doubleValue())
+                            .as("read as a double")
+                            .isEqualTo(expected.doubleValue());
                 assertThat(hit.at("/fields/_ltrlog/0/some/" + i).get("value").floatValue())
                         .isEqualTo(expected != null && (i == 0 || i == 2) ? expected : 0);
             }

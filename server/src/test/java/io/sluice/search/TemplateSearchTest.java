@@ -32,6 +32,19 @@ final class TemplateSearchTest {
         rig.close();
     }
 
+    /** The high-level Java client always sends that key. */
+    @Test
+    void aTemplateMayNameAPipelineOrNone() {
+        JsonNode answer = rig.node("client").request("msearch_template", "", """
+                {}
+                {'source': {'size': 1}, 'search_pipeline': null}
+                {}
+                {'source': {'size': 1}, 'search_pipeline': 'absent'}
+                """);
+        assertThat(SearchRig.ids(answer.at("/responses/0"))).hasSize(1);
+        assertThat(answer.at("/responses/1/error/reason").asText()).contains("absent");
+    }
+
     @Test
     void aBadTemplateFailsOnlyItsSearch() {
         JsonNode answer = rig.node("client").request("msearch_template", "", """

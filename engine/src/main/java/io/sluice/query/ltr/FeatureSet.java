@@ -85,11 +85,8 @@ public final class FeatureSet {
         return place;
     }
 
-    /** A trainer that was given no names numbers its columns from 0, after a prefix. */
-    int placeOfColumn(String name, String prefix) {
-        if (places.containsKey(name) || !name.matches(prefix + "\\d{1,9}")) return placeOf(name);
-        int number = Integer.parseInt(name.substring(prefix.length()));
-        return number < size() ? number : placeOf(name);
+    boolean has(String name) {
+        return places.containsKey(name);
     }
 
     public JsonNode query(int place, JsonNode params) {

@@ -10,18 +10,21 @@ import io.sluice.query.limit.RequestWork;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A feature's query with the Mustache tags {@code {{name}}} and {@code {{#toJson}}name{{/toJson}}} in it. It is parsed once, and a
+ * A feature's query with the Mustache tags {@code {{name}}}, which may have three braces, and {@code {{#toJson}}name{{/toJson}}} in it. It is parsed once, and a
  * search's parameters are put into its tree, so no parameter's text is ever read as JSON. Immutable.
  */
 @FunctionalInterface
 interface FeatureTemplate {
     String NAME = "\\s*+([\\w.-]++)\\s*+";
-    Pattern TEXT = Pattern.compile("\\{\\{" + NAME + "}}");
+    Pattern TEXT = Pattern.compile("\\{\\{(?:\\{" + NAME + "}|" + NAME + ")}}");
     Pattern WHOLE = Pattern.compile("\\{\\{#toJson}}" + NAME + "\\{\\{/toJson}}");
     Pattern STRING_OR_TAG = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"|" + TEXT + "|" + WHOLE);
 
@@ -41,8 +44,17 @@ interface FeatureTemplate {
     }
 
     private static String quoted(MatchResult found) {
-        String name = found.group(1) != null ? found.group(1) : found.group(2);
+        String name = nameIn(found);
         return Matcher.quoteReplacement(name == null ? found.group() : "\"{{#toJson}}" + name + "{{/toJson}}\"");
+    }
+
+    /** Null if it is no tag. */
+    private static @Nullable String nameIn(MatchResult found) {
+        return IntStream.rangeClosed(1, found.groupCount())
+                .mapToObj(found::group)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     private static FeatureTemplate of(JsonNode node) {
@@ -83,8 +95,10 @@ interface FeatureTemplate {
             throw SluiceException.illegalArgument(
                     "a feature's [template] may have only the tags {{name}} and {{#toJson}}name{{/toJson}}, but has ["
                             + text + "]");
-        List<String> names =
-                TEXT.matcher(text).results().map(tag -> tag.group(1)).toList();
+        List<String> names = TEXT.matcher(text)
+                .results()
+                .map(tag -> Objects.requireNonNull(nameIn(tag)))
+                .toList();
         return params -> {
             StringBuilder rendered = new StringBuilder(between[0]);
             for (int i = 0; i < names.size(); i++) {

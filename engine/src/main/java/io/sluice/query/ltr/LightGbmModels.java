@@ -25,9 +25,11 @@ final class LightGbmModels {
     static Forest parse(JsonNode definition, FeatureSet features) {
         if (definition.path("num_tree_per_iteration").asInt() > 1) throw ModelJson.unsupported("several outputs");
         if (definition.path("average_output").asBoolean()) throw ModelJson.unsupported("averaged trees");
-        JsonNode names = ModelJson.array(definition, "feature_names");
-        IntUnaryOperator places =
-                column -> features.placeOfColumn(names.path(column).asText(), "Column_");
+        IntUnaryOperator places = new Columns(features)
+                .ofLightGbm(ModelJson.array(definition, "feature_names")
+                        .valueStream()
+                        .map(JsonNode::asText)
+                        .toList());
         Forest.Builder forest = new Forest.Builder();
         for (JsonNode tree : ModelJson.array(definition, "tree_info"))
             forest.tree(node(tree.path("tree_structure"), places));

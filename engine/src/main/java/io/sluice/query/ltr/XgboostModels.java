@@ -4,8 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
+import java.util.BitSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntUnaryOperator;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads XGBoost's two forms of JSON. It compares and adds in floats, from a base score. */
@@ -34,8 +37,19 @@ final class XgboostModels {
                 options.flag("missing_as_zero", false));
         options.finish();
         Forest.Builder forest = new Forest.Builder();
-        for (JsonNode tree : ModelJson.array(whole, "splits")) forest.tree(dumped(tree, features));
+        JsonNode trees = ModelJson.array(whole, "splits");
+        Set<String> used = new TreeSet<>();
+        addNamesIn(trees, used);
+        ToIntFunction<String> places = new Columns(features).ofDump(used);
+        for (JsonNode tree : trees) forest.tree(dumped(tree, places));
         return forest.build(total);
+    }
+
+    private static void addNamesIn(JsonNode nodes, Set<String> names) {
+        for (JsonNode node : nodes) {
+            if (!node.has("leaf")) names.add(node.path("split").asText());
+            addNamesIn(node.path("children"), names);
+        }
     }
 
     private static Forest.Total total(String objective, @Nullable Float baseScore, boolean missingAsZero) {
@@ -46,20 +60,24 @@ final class XgboostModels {
         return new Forest.Total(true, start, logistic, 1, missingAsZero);
     }
 
-    private static Forest.Node dumped(JsonNode node, FeatureSet features) {
+    private static Forest.Node dumped(JsonNode node, ToIntFunction<String> places) {
         return forest -> {
             if (node.has("leaf")) {
                 forest.leaf(ModelJson.asFloat(node, "leaf"));
                 return;
             }
             if (node.path("split_condition").isArray()) throw ModelJson.unsupported("categorical splits");
+            if (!node.has("split_condition"))
+                throw ModelJson.malformed(
+                        "a dump leaves out the threshold of an indicator's split. Send what save_model writes");
             int yes = ModelJson.asInt(node, "yes");
+            if (yes == ModelJson.asInt(node, "no")) throw reachedTwice();
             forest.split(
-                    features.placeOfColumn(node.path("split").asText(), "f"),
+                    places.applyAsInt(node.path("split").asText()),
                     ModelJson.asFloat(node, "split_condition"),
                     !node.has("missing") || ModelJson.asInt(node, "missing") == yes,
-                    dumped(child(node, yes), features),
-                    dumped(child(node, ModelJson.asInt(node, "no")), features));
+                    dumped(child(node, yes), places),
+                    dumped(child(node, ModelJson.asInt(node, "no")), places));
         };
     }
 
@@ -84,11 +102,31 @@ final class XgboostModels {
                 || parameters.path("num_target").asInt() > 1) throw ModelJson.unsupported("several outputs");
 
         JsonNode names = learner.path("feature_names");
-        IntUnaryOperator places = column -> features.placeOfColumn(
-                names.isEmpty() ? "f" + column : names.path(column).asText(), "f");
+        IntUnaryOperator places = names.isEmpty()
+                ? new Columns(features)::at
+                : column -> features.placeOf(names.path(column).asText());
+        requireNoRoundAfterTheBest(learner.path("attributes").path("best_iteration"), booster.path("model"));
         Forest.Builder forest = new Forest.Builder();
-        for (JsonNode tree : ModelJson.array(booster.path("model"), "trees")) forest.tree(saved(tree, 0, places));
+        for (JsonNode tree : ModelJson.array(booster.path("model"), "trees"))
+            forest.tree(saved(tree, 0, places, new BitSet()));
         return forest.build(total(learner.path("objective").path("name").asText(), baseScore(parameters), false));
+    }
+
+    /** After early stopping, the scikit-learn classes predict with the rounds up to the best, and a bare booster with all. */
+    private static void requireNoRoundAfterTheBest(JsonNode best, JsonNode model) {
+        int treesARound =
+                Math.max(1, model.at("/gbtree_model_param/num_parallel_tree").asInt());
+        int kept = best.asInt(-1) + 1;
+        if (kept > 0 && kept < model.path("trees").size() / treesARound)
+            throw ModelJson.malformed(
+                    "it has trees after its [best_iteration], which only some of XGBoost's predictions use. Save booster[:"
+                            + kept
+                            + "] to leave them out, or first call booster.set_attr(best_iteration=None) to use them");
+    }
+
+    /** A few hundred bytes could otherwise stand for a million leaves. */
+    private static SluiceException reachedTwice() {
+        return ModelJson.malformed("two branches lead to the same node");
     }
 
     /** It is a string, and from release 3.1 on in brackets. */
@@ -100,11 +138,12 @@ final class XgboostModels {
         }
     }
 
-    private static Forest.Node saved(JsonNode tree, int node, IntUnaryOperator places) {
+    private static Forest.Node saved(JsonNode tree, int node, IntUnaryOperator places, BitSet finished) {
         return forest -> {
             int left = element(tree, "left_children", node);
             float value = ModelJson.asFloat(
                     "split_conditions", tree.path("split_conditions").path(node));
+            if (finished.get(node)) throw reachedTwice();
             if (left < 0) {
                 forest.leaf(value);
                 return;
@@ -114,8 +153,9 @@ final class XgboostModels {
                     places.applyAsInt(element(tree, "split_indices", node)),
                     value,
                     tree.path("default_left").path(node).asBoolean(),
-                    saved(tree, left, places),
-                    saved(tree, element(tree, "right_children", node), places));
+                    saved(tree, left, places, finished),
+                    saved(tree, element(tree, "right_children", node), places, finished));
+            finished.set(node);
         };
     }
 

@@ -80,7 +80,9 @@ final class FeatureValues {
         for (int feature = 0; feature < values.length; feature++) {
             ObjectNode entry = log.addObject().put("name", query.nameOf(feature));
             float value = values[feature][place];
-            if (!Float.isNaN(value) || missingAsZero) entry.put("value", Float.isNaN(value) ? 0 : value);
+            // With a float's shortest digits, a trainer that reads doubles would see another value than the model later
+            // does.
+            if (!Float.isNaN(value) || missingAsZero) entry.put("value", Float.isNaN(value) ? 0 : (double) value);
         }
         return log;
     }

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class Parameters extends AbstractObjectHandler {
     private static final Pattern POSITION = Pattern.compile("\\d{1,9}");
 
+    /** The library opens no scope for a null in a list, and a dot would then mean the scope around it. */
+    private record NullElement() {}
+
     @Override
     public Binding createBinding(@Nullable String name, TemplateContext place, Code code) {
         return name == null ? _ -> null : bindingOf(name);
@@ -26,16 +29,18 @@ final class Parameters extends AbstractObjectHandler {
         return bindingOf(name)::get;
     }
 
-    /** The innermost scope that has the name counts. A key may have dots itself. */
+    /** The innermost scope that has the name, or its first part, counts. A key may have dots itself. */
     static Binding bindingOf(String name) {
-        if (name.equals(".")) return List::getLast;
+        if (name.equals(".")) return scopes -> scopes.getLast() instanceof NullElement ? null : scopes.getLast();
         String[] path = name.split("\\.", -1);
         return scopes -> {
+            RenderingWork.current().lookUp(scopes.size(), name.length());
             for (Object scope : scopes.reversed()) {
                 if (scope instanceof Map<?, ?> map && map.containsKey(name)) return map.get(name);
-                Object found = scope;
-                for (int i = 0; i < path.length && found != null; i++) found = member(found, path[i]);
-                if (found != null) return found;
+                Object found = member(scope, path[0]);
+                if (found == null && !(scope instanceof Map<?, ?> map && map.containsKey(path[0]))) continue;
+                for (int i = 1; i < path.length && found != null; i++) found = member(found, path[i]);
+                return found;
             }
             return null;
         };
@@ -52,18 +57,18 @@ final class Parameters extends AbstractObjectHandler {
 
     @Override
     public Writer iterate(Iteration section, Writer out, Object value, List<Object> scopes) {
-        RenderingWork work = ((TemplateText) out).work;
+        RenderingWork work = RenderingWork.current();
         work.step();
         Iteration counted = (text, element, around) -> {
             work.step();
-            return section.next(text, element, around);
+            return section.next(text, element == null ? new NullElement() : element, around);
         };
         return super.iterate(counted, out, value, scopes);
     }
 
     @Override
     public Writer falsey(Iteration section, Writer out, Object value, List<Object> scopes) {
-        ((TemplateText) out).work.step();
+        RenderingWork.current().step();
         return super.falsey(section, out, value, scopes);
     }
 }

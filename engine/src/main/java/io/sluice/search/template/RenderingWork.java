@@ -11,12 +11,35 @@ public final class RenderingWork {
 
     private static final int MAX_CHARACTERS = 8 << 20;
 
+    private static final int SCOPES_FOR_A_STEP = 16;
+    private static final int NAME_CHARACTERS_FOR_A_STEP = 256;
+
+    /** The library hands a tag's binding nothing but the scopes. */
+    private static final ScopedValue<RenderingWork> CURRENT = ScopedValue.newInstance();
+
     private final AtomicInteger steps = new AtomicInteger();
     private final AtomicLong characters = new AtomicLong();
 
+    void run(Runnable rendering) {
+        ScopedValue.where(CURRENT, this).run(rendering);
+    }
+
+    static RenderingWork current() {
+        return CURRENT.get();
+    }
+
     /** For a tag, or for one round of a section. */
     void step() {
-        if (steps.incrementAndGet() > MAX_STEPS)
+        add(1);
+    }
+
+    /** A name is sought in each open section. That is free in a template of ordinary depth. */
+    void lookUp(int scopes, int nameLength) {
+        add(scopes / SCOPES_FOR_A_STEP + nameLength / NAME_CHARACTERS_FOR_A_STEP);
+    }
+
+    private void add(int more) {
+        if (steps.addAndGet(more) > MAX_STEPS)
             throw SluiceException.illegalArgument(
                     "the templates of one request may fill in " + MAX_STEPS + " tags and rounds of sections");
     }

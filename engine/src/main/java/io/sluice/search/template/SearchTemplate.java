@@ -40,7 +40,14 @@ public final class SearchTemplate {
             this.compiled = Tags.FACTORY.compile(new StringReader(source), "template");
         } catch (MustacheException | IndexOutOfBoundsException e) {
             throw new SluiceException(400, "script_exception", "the search template is malformed: " + e.getMessage());
+        } catch (StackOverflowError _) {
+            throw tooDeep();
         }
+    }
+
+    /** How deep the library can go depends on the thread's stack, and no fixed limit would keep every stored template that works. */
+    private static SluiceException tooDeep() {
+        return SluiceException.illegalArgument("the search template has too many sections inside each other");
     }
 
     /** A request gives a template as a text, or as an object with tags in its strings. */
@@ -63,7 +70,9 @@ public final class SearchTemplate {
     public byte[] render(JsonNode params, RenderingWork work) {
         TemplateText text = new TemplateText(work);
         try {
-            compiled.execute(text, Json.MAPPER.convertValue(params, Map.class));
+            work.run(() -> compiled.execute(text, Json.MAPPER.convertValue(params, Map.class)));
+        } catch (StackOverflowError _) {
+            throw tooDeep();
         } catch (MustacheException e) {
             for (Throwable cause = e; cause != null; cause = cause.getCause()) {
                 if (cause instanceof SluiceException refusal) throw refusal;

@@ -78,7 +78,12 @@ final class TemplateText extends Writer {
     /** For three braces, by which a template asks for a parameter's text as JSON. */
     void writeRaw(String name, Object value) {
         if (inText() || !(value instanceof String json) || json.isBlank()) writeValue(name, value);
-        else add(Json.parse(json.getBytes(StandardCharsets.UTF_8)).toString());
+        else {
+            String compact = Json.parse(json.getBytes(StandardCharsets.UTF_8)).toString();
+            // It is parsed anew for each tag, so its spaces count too.
+            work.wrote(Math.max(0, json.length() - compact.length()));
+            add(compact);
+        }
     }
 
     void writeUrlEncoded(Runnable content) {

@@ -93,7 +93,11 @@ class RankingModelTest {
     }
 
     private static float[] score(String type, String definition, float[][] values) {
-        return RankingModel.parse(type, json(definition), TWO).score(values, values[0].length, () -> {});
+        return score(type, definition, TWO, values);
+    }
+
+    private static float[] score(String type, String definition, FeatureSet features, float[][] values) {
+        return RankingModel.parse(type, json(definition), features).score(values, values[0].length, () -> {});
     }
 
     @ParameterizedTest
@@ -107,6 +111,10 @@ class RankingModelTest {
             model/xgboost+json     | [{'split':'f2','split_condition':1,'yes':1,'no':2}]    | no feature [f2]
             model/xgboost+json     | [{'split':'a','split_condition':[1],'yes':1,'no':2}]   | categorical
             model/xgboost+json     | [{'split':'a','split_condition':1,'yes':1,'no':2,'children':[]}] | lacks its child
+            model/xgboost+json     | [{'split':'a','yes':1,'no':2}]                         | indicator
+            model/xgboost+json     | [{'split':'a','split_condition':1,'yes':1,'no':1}]     | same node
+            model/xgboost+json+raw | {'learner':{'gradient_booster':{'name':'gbtree','model':{'trees':[{'left_children':[1,2,-1],'right_children':[1,2,-1],'split_conditions':[1,1,1],'split_indices':[0,0,0]}]}}}} | same node
+            model/xgboost+json+raw | {'learner':{'attributes':{'best_iteration':'0'},'gradient_booster':{'name':'gbtree','model':{'trees':[{},{}]}}}} | booster[:1]
             model/xgboost+json+raw | [{'leaf':1}]                                           | gradient_booster
             model/xgboost+json+raw | {'learner':{'gradient_booster':{'name':'gbtree','model':{'trees':[{'left_children':[0],'right_children':[0],'split_conditions':[1],'split_indices':[0]}]}}}} | deep
             model/lightgbm+json    | {'feature_names':['a'],'tree_info':[{'tree_structure':{'decision_type':'=='}}]} | categorical
@@ -117,6 +125,62 @@ class RankingModelTest {
                         SluiceException.class,
                         refusal -> assertThat(refusal.status()).isEqualTo(400))
                 .hasMessageContaining(cause);
+    }
+
+    @Test
+    void aWholeModelGoesByNameOrByPosition() {
+        float[][] values = {{0}, {9}};
+        String saved = """
+                {'learner':{'objective':{'name':'rank:ndcg'},'learner_model_param':{'base_score':'0'},'gradient_booster':{'name':'gbtree','model':
+                  {'trees':[{'left_children':[1,-1,-1],'right_children':[2,-1,-1],'split_conditions':[5,1,2],'split_indices':[1,0,0]}]}}}}""";
+        String split =
+                "{'split':'%s','split_condition':5,'yes':1,'no':2,'children':[{'nodeid':1,'leaf':1},{'nodeid':2,'leaf':2}]}";
+        String light = """
+                {'feature_names':%s,'tree_info':[{'tree_structure':{'split_feature':1,'threshold':5,'missing_type':'None',
+                  'left_child':{'leaf_value':1},'right_child':{'leaf_value':2}}}]}""";
+        FeatureSet fromOne = features(List.of("f1", "f2"));
+        assertThat(score("model/xgboost+json+raw", saved, fromOne, values)).containsExactly(2);
+        assertThat(score(
+                        "model/xgboost+json",
+                        "[" + split.formatted("f0") + "," + split.formatted("f1") + "]",
+                        fromOne,
+                        values))
+                .containsExactly(1 + 2);
+        assertThat(score(
+                        "model/xgboost+json",
+                        "[" + split.formatted("f1") + "," + split.formatted("f2") + "]",
+                        fromOne,
+                        values))
+                .containsExactly(1 + 2);
+        assertThatThrownBy(() -> score("model/xgboost+json", "[" + split.formatted("f1") + "]", fromOne, values))
+                .hasMessageContaining("may be the feature of that name");
+        assertThat(score(
+                        "model/lightgbm+json",
+                        light.formatted("['Column_0','Column_1']"),
+                        features(List.of("Column_1", "Column_2")),
+                        values))
+                .containsExactly(2);
+        assertThat(score(
+                        "model/lightgbm+json",
+                        light.formatted("['b','in_stock']"),
+                        features(List.of("in stock", "b")),
+                        values))
+                .containsExactly(1);
+    }
+
+    @Test
+    void aDefinitionMayBeAStringOfAnyLength() {
+        JsonNode definition = Json.parseWithFiles(
+                ("\"{\\\"a\\\":2" + " ".repeat(21_000_000) + "}\"").getBytes(StandardCharsets.UTF_8));
+        assertThat(RankingModel.parse("model/linear", definition, TWO).score(new float[][] {{3}, {1}}, 1, () -> {}))
+                .containsExactly(6);
+    }
+
+    @Test
+    void threeBracesAreATagToo() {
+        assertThat(FeatureTemplate.parse(json("{'term':{'brand':'{{{brand}}} {{{ brand }}}'}}"))
+                        .render(json("{'brand':'acme'}")))
+                .isEqualTo(json("{'term':{'brand':'acme acme'}}"));
     }
 
     @Test

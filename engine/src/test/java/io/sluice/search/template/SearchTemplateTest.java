@@ -10,6 +10,7 @@ import io.sluice.json.Json;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,8 @@ final class SearchTemplateTest {
             {"n":{{n}}{{^n}}10{{/n}}}                       | {'n':'-2.5'}                | {"n":-2.5}
             [{{#l}}"{{a.b}}{{c}}",{{/l}}0]                  | {'l':[{'a':{'b':1}},{}],'c':'x'} | ["1x","x",0]
             [{{l.1}},{{l.size}},{{a.b}}{{#l}},{{.}}{{/l}}]  | {'l':[7,8],'a.b':true}      | [8,2,true,7,8]
+            [{{#l}}"{{p.to}}",{{/l}}0]                      | {'l':[{'p':{}},{'p':null},{}],'p':{'to':6}} | ["","","6",0]
+            [{{#l}}"{{.}}",{{/l}}0]                         | {'l':[1,null]}              | ["1","",0]
             {{#toJson}}o{{/toJson}}                         | {'o':{'a':[1,null]}}        | {"a":[1,null]}
             [{{#join}}l{{/join}}]                           | {'l':[1,2]}                 | [1,2]
             ["{{#join delimiter='","'}}l{{/join delimiter='","'}}"] | {'l':['a','b']}     | ["a","b"]
@@ -95,5 +98,25 @@ final class SearchTemplateTest {
         assertThatThrownBy(() -> render("{{#l}}".repeat(10_000), ten)).hasMessageContaining("sections");
         assertThat(render("{{#a}}".repeat(1_000) + "1" + "{{/a}}".repeat(1_000), "{'a':true}"))
                 .isEqualTo("1");
+    }
+
+    @Test
+    void paddingAndDepthCountAsWork() {
+        String rounds = "'l':[" + "1,".repeat(249) + "1]";
+        assertThatThrownBy(
+                        () -> render("[0{{#l}},{{{n}}}{{/l}}]", "{" + rounds + ",'n':'" + " ".repeat(100_000) + "1'}"))
+                .hasMessageContaining("characters");
+        String deep = "{{#t}}".repeat(100) + "{{#l}}{{#l}}{{a}}{{b}}{{c}}{{/l}}{{/l}}" + "{{/t}}".repeat(100);
+        assertThatThrownBy(() -> render(deep, "{" + rounds + ",'t':{}}")).hasMessageContaining("tags and rounds");
+    }
+
+    @Test
+    void sectionsThatTheStackCannotHoldGetA400() throws InterruptedException {
+        String deep = "{{#url}}".repeat(1_000) + "a" + "{{/url}}".repeat(1_000);
+        FutureTask<String> rendering = new FutureTask<>(() -> render(deep, "{}"));
+        Thread.ofPlatform().stackSize(200 << 10).start(rendering).join();
+        assertThat(rendering.exceptionNow())
+                .isInstanceOf(SluiceException.class)
+                .hasMessageContaining("inside each other");
     }
 }

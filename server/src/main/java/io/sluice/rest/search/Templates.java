@@ -38,6 +38,8 @@ final class Templates {
         for (String flag : List.of("explain", "profile")) {
             if (body.flag(flag, false)) added.put(flag, true);
         }
+        JsonNode pipeline = body.get("search_pipeline");
+        if (pipeline != null) added.set("search_pipeline", pipeline);
         return request.memory()
                 .during(step -> find(body, request, step).thenApply(template -> {
                     byte[] json = render(template, params, request);

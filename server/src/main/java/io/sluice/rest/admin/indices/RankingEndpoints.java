@@ -106,7 +106,7 @@ public final class RankingEndpoints {
                         .body()
                         .to(this::addFeatures),
                 changing("create_model", "POST", "/_featureset/{name}/_createmodel")
-                        .body()
+                        .streamedBody()
                         .to(this::createModel)));
         for (Ranker.Kind kind : Ranker.Kind.values()) {
             String path = "/_" + kind.label();
@@ -207,7 +207,10 @@ public final class RankingEndpoints {
 
     private CompletableFuture<RestResponse> createModel(RestRequest request) {
         Element set = Element.of(Ranker.Kind.FEATURESET, request);
-        JsonOptions body = options(request.json(), "the body");
+        // A trainer's file takes about 400 bytes a leaf, so it may be as large as a write. Its text is then copied and
+        // packed.
+        request.memory().add(JsonSize.of(request.requiredBody()).treeBytes() + 2L * request.body().length);
+        JsonOptions body = options(Json.parseWithFiles(request.body()), "the body");
         JsonOptions outer = options(body.require("model"), "[model]");
         Element element = new Element(Ranker.Kind.MODEL, set.store, outer.requireText("name"));
         JsonNode source = outer.require("model");
