@@ -6,6 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.launch.TestCluster;
 import io.sluice.launch.TestCluster.Response;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -99,7 +104,7 @@ final class OverdueReadsIT {
     }
 
     @Test
-    void noneHidesAWriteThatCannotBePublished() throws InterruptedException, ExecutionException {
+    void noneHidesAWriteThatCannotBePublished() throws IOException, InterruptedException, ExecutionException {
         for (String index : List.of("items", "spam", "copy")) CLUSTER.createIndex(index, """
                     {"settings": {"number_of_shards": 1, "number_of_replicas": 0},
                      "mappings": {"properties": {"title": {"type": "text"}}}}""");
@@ -126,6 +131,8 @@ final class OverdueReadsIT {
                 JsonNode age = answer.get().json().findPath("staleness_millis");
                 assertThat(age.asLong()).as(answer.get().body()).isGreaterThan(10_000);
             }
+            for (Read read : WITH_NO_PLACE_IN_THE_BODY)
+                assertThat(ageInHeader(read)).as("%s", read).isGreaterThan(10_000);
             for (Read read : FIXED_VIEWS)
                 assertThat(read.send().status()).as("%s", read).isEqualTo(503);
 
@@ -144,5 +151,18 @@ final class OverdueReadsIT {
         for (String index : List.of("items", "spam"))
             CLUSTER.call("PUT", "/" + index + "/_doc/" + id, "{\"title\": \"" + title + "\"}")
                     .ok();
+    }
+
+    private static long ageInHeader(Read read) throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(CLUSTER.url() + read.path()))
+                .method(read.method(), HttpRequest.BodyPublishers.noBody())
+                .build();
+        try (HttpClient http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            return http.send(request, HttpResponse.BodyHandlers.discarding())
+                    .headers()
+                    .firstValueAsLong("Staleness-Millis")
+                    .orElse(0);
+        }
     }
 }

@@ -32,6 +32,12 @@ record FirstWrites(String name, List<WriteRequest> writes) {
             refusals.add(refusal);
         }
         for (int i = 0; i < refusals.size(); i++) creating.get(i).outcome = refusals.get(i);
+        // One that is sent again may yet create the index, so nothing can be said of those behind it.
+        Outcome passing = null;
+        for (WriteRequest write : writes) {
+            if (passing != null) write.outcome = passing;
+            else if (write.outcome != null && write.outcome.isRefusal()) passing = write.outcome;
+        }
         return CompletableFuture.failedFuture(SluiceException.indexNotFound(name));
     }
 

@@ -11,6 +11,7 @@ import io.sluice.indices.IndexResolver;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
+import io.sluice.rest.search.AnswerAge;
 import io.sluice.rest.search.CopyReading;
 import io.sluice.rest.search.CopyReads;
 import io.sluice.security.Role;
@@ -58,7 +59,7 @@ final class GetEndpoints {
         }
     }
 
-    private record Read(Token seen, CopyReading.Age age) {}
+    private record Read(Token seen, AnswerAge age) {}
 
     private final Dispatcher dispatcher;
     private final IndexResolver resolver;
@@ -264,7 +265,8 @@ final class GetEndpoints {
                     if (request.flag("hidden_source", false)) gets.forEach(get -> get.shownSource = SourceFilter.ALL);
                     long working = 0;
                     for (GetRequest get : gets) working = get.claimWorkingMemory(request.memory(), working);
-                    return answer.apply(new Notes(presented == null ? null : presented.merge(seen), stalenessMillis));
+                    return answer.apply(new Notes(presented == null ? null : presented.merge(seen), stalenessMillis))
+                            .withStaleness(stalenessMillis);
                 },
                 threadFor(gets));
     }

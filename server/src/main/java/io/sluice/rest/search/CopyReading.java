@@ -34,7 +34,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.jspecify.annotations.Nullable;
 
 /** One attempt to read a request's documents from copies. It is a search with no query, whose shards each name some ids. */
 public final class CopyReading {
@@ -175,18 +174,7 @@ public final class CopyReading {
     }
 
     /** Call it once all is read. */
-    public Age age() {
-        List<Answer> all = List.copyOf(answers);
-        long[] limits = all.stream().mapToLong(Answer::ageLimitMillis).toArray();
-        return new Age(parameters.namesStaleness() ? Arrays.stream(limits).max().orElse(0) : null, () -> {
-            for (int i = 0; i < limits.length; i++) {
-                SluiceException tooOld = all.get(i).tooOld(limits[i]);
-                if (tooOld != null) return tooOld;
-            }
-            return null;
-        });
+    public AnswerAge age() {
+        return AnswerAge.of(answers);
     }
-
-    /** What the answer says of its age, or null if it need not say, and how old it may grow. */
-    public record Age(@Nullable Long stalenessMillis, Answer.AgeLimit limit) {}
 }

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import io.sluice.json.RawJson;
+import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.RestResponse;
 import io.sluice.runtime.Deadline;
 import io.sluice.write.Checks;
+import io.sluice.write.Operations;
 import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
 import java.nio.charset.StandardCharsets;
@@ -72,6 +74,20 @@ class WriteRequestTest {
         write.finish(RawJson.of(new byte[] {'{', '}'}));
         write.outcome = outcome;
         return write;
+    }
+
+    @Test
+    void aDeleteIsNotToldOfAMissingIndexWhileAnEarlierWriteMayYetCreateIt() {
+        MemoryBudget full = new MemoryBudget(64 << 20);
+        full.open().force(64 << 20);
+        List<WriteRequest> writes =
+                BulkParser.parse(Operations.json("""
+                {'update':{'_index':'items','_id':'x'}}
+                {'script':'ctx._source.all = new long[100000]','scripted_upsert':true,'upsert':{}}
+                {'delete':{'_index':'items','_id':'x'}}"""), verb -> new WriteRequest(verb, MemoryClaim.uncounted()));
+        var _ = new FirstWrites("items", writes)
+                .create((_, _) -> new CompletableFuture<>(), Catalog.empty(new Random(1)), Deadline.NONE, full.open());
+        assertThat(writes).allMatch(write -> write.outcome != null && write.outcome.isRefusal());
     }
 
     @Test
