@@ -10,4 +10,4 @@
 
 **Cost.** One more pass over each batch's operations.
 
-**Test.** `WriteRouterTest.theCopiesOfASharedScriptCountOnlyWhileTheirBatchIsOnItsWay`.
+**Test.** `WriteRequestTest.theItemsOfABulkShareItsStoredScript`, and `WriteRouterTest.theCopiesOfASharedScriptCountOnlyWhileTheirBatchIsOnItsWay`.

@@ -3,6 +3,7 @@ package io.sluice.rest.document;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.StoredScripts;
 import io.sluice.error.SluiceException;
 import io.sluice.json.RawJson;
 import io.sluice.memory.MemoryBudget;
@@ -88,6 +89,18 @@ class WriteRequestTest {
         var _ = new FirstWrites("items", writes)
                 .create((_, _) -> new CompletableFuture<>(), Catalog.empty(new Random(1)), Deadline.NONE, full.open());
         assertThat(writes).allMatch(write -> write.outcome != null && write.outcome.isRefusal());
+    }
+
+    @Test
+    void theItemsOfABulkShareItsStoredScript() {
+        Catalog catalog =
+                Catalog.empty(new Random(1)).with(StoredScripts.NONE.with("up", "ctx._source.n++;".repeat(100)));
+        MemoryClaim memory = new MemoryBudget(1 << 20).open();
+        List<WriteRequest> writes = BulkParser.parse(
+                Operations.json("{'update':{'_index':'items','_id':'x'}}\n{'script':{'id':'up'}}\n".repeat(1_000)),
+                verb -> new WriteRequest(verb, memory));
+        writes.forEach(write -> write.operation("x", null, catalog));
+        assertThat(memory.bytes()).isLessThan(10_000);
     }
 
     @Test
