@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param kind says what reads it, and keeps the names of different kinds apart
  * @param bytes of the object
- * @param object null in a stored catalog. A change that brings it has it uploaded, under a new tag, and a snapshot holds it whole
+ * @param object null in a stored catalog. A change that brings it has it uploaded, under a new tag, and a snapshot may hold it whole
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Attachment(
@@ -56,6 +56,12 @@ public record Attachment(
 
     CorruptDataException missing() {
         return new CorruptDataException(key() + ", which holds [" + name + "], is missing from the bucket");
+    }
+
+    /** Throws if the bucket has lost it. For fibers only. */
+    public Attachment requireStored(Requests requests) {
+        if (requests.getStart(key(), 1) == null) throw missing();
+        return this;
     }
 
     /** With its object. For fibers only. */

@@ -30,6 +30,9 @@ public final class CatalogPins {
             pins.add(Pin.of(
                     "job/" + job.id(),
                     Stream.concat(mayRead(job, catalog).stream(), definitions).toArray(PinnedObjects[]::new)));
+            // A snapshot will pin those that some later catalog names.
+            if (holds.lists(job.id()))
+                pins.add(Pin.of("attachments/" + job.id(), new PinnedObjects.Under(Keys.ATTACHMENTS)));
         }
         pins.addAll(catalog.extensions().pins());
         Set<String> attached =

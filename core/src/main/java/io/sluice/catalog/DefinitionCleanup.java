@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -33,9 +34,13 @@ import java.util.stream.Stream;
  * than its latest checkpoint, so the checkpoints tell which are past, along with any history. Any number may run at once. For fibers only.
  */
 public final class DefinitionCleanup {
+    /** A change of a set that is still under way by then only has to upload it again. */
+    static final long LONGEST_STAGED_MILLIS = 300_000;
+
     private final Fibers fibers;
     private final Requests requests;
     private final CatalogService catalogs;
+    private final Function<Catalog, PinnedObjects.Lists> lists;
     private final PeriodicSteps<String> reads;
     private final Deletions deletions;
 
@@ -44,7 +49,13 @@ public final class DefinitionCleanup {
     /** What was unused at the last sweep. Waiting one more spares a node that has only just read the catalog, or a change under way. */
     private Set<String> suspects = Set.of();
 
-    public DefinitionCleanup(Fibers fibers, Bucket bucket, CatalogService catalogs) {
+    /** When each staged set of synonyms was first seen, by its tag. */
+    private Map<Long, Long> stagedSince = Map.of();
+
+    /** @param lists those of a catalog's snapshots, which pin attachments */
+    public DefinitionCleanup(
+            Fibers fibers, Bucket bucket, CatalogService catalogs, Function<Catalog, PinnedObjects.Lists> lists) {
+        this.lists = lists;
         this.fibers = fibers;
         this.requests = bucket.requests(Priority.CLEANUP, () -> true);
         this.catalogs = catalogs;
@@ -53,6 +64,7 @@ public final class DefinitionCleanup {
     }
 
     public void sweep() {
+        unstageAbandoned();
         published.keySet().removeIf(uuid -> catalogs.current().byUuid(uuid) == null);
         List<String> unused = unused(requests.list(Keys.DEFINITIONS), catalogs.current());
         List<String> due = unused.stream().filter(suspects::contains).toList();
@@ -63,13 +75,28 @@ public final class DefinitionCleanup {
         deletions.delete(unused(due, catalogs.current()));
     }
 
+    /** The node that was changing such a set has died. */
+    private void unstageAbandoned() {
+        long now = fibers.millis();
+        Map<Long, Long> since = catalogs.current().extensions().attachments().stream()
+                .filter(each -> each.kind().equals(SynonymSets.STAGED))
+                .collect(Collectors.toMap(Attachment::tag, each -> stagedSince.getOrDefault(each.tag(), now)));
+        stagedSince = since;
+        if (since.values().stream().allMatch(millis -> now - millis < LONGEST_STAGED_MILLIS)) return;
+        fibers.await(catalogs.update(catalog -> catalog.with(catalog.extensions()
+                .detaching(each -> each.kind().equals(SynonymSets.STAGED)
+                        && now - since.getOrDefault(each.tag(), now) >= LONGEST_STAGED_MILLIS))));
+    }
+
     private List<String> unused(List<String> keys, Catalog catalog) {
         Map<String, Long> lowest = keys.stream()
                 .map(Keys::parseDefinitionKey)
                 .filter(Objects::nonNull)
                 .collect(Collectors.toMap(Keys.DefinitionKey::indexUuid, Keys.DefinitionKey::version, Math::min));
         List<String> garbage = Pin.unpinned(
-                keys.stream().filter(key -> isSuperseded(key, catalog)).toList(), CatalogPins.of(catalog));
+                keys.stream().filter(key -> isSuperseded(key, catalog)).toList(),
+                CatalogPins.of(catalog),
+                lists.apply(catalog));
         Map<String, Head> heads = new HashMap<>();
         Map<String, Pin> ofLogs = new LinkedHashMap<>();
         for (String key : garbage) {

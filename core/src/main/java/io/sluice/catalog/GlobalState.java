@@ -1,6 +1,5 @@
 package io.sluice.catalog;
 
-import io.sluice.blob.Requests;
 import io.sluice.schema.Tag;
 import java.util.List;
 
@@ -18,14 +17,6 @@ public record GlobalState(
                 catalog.extensions().attachments().stream()
                         .filter(each -> !each.kind().equals(SynonymSets.STAGED))
                         .toList());
-    }
-
-    /** With the objects of its attachments. For fibers only. */
-    public GlobalState readWhole(Requests requests) {
-        return new GlobalState(
-                scripts,
-                templates,
-                attachments.stream().map(each -> each.readWhole(requests)).toList());
     }
 
     public boolean isEmpty() {

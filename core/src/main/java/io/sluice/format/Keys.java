@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Keys {
     public static final String CATALOG = "catalog";
     public static final String DEFINITIONS = "definitions/";
+    public static final String ATTACHMENTS = DEFINITIONS + "attached/";
     public static final String SNAPSHOTS = "snapshots/";
     public static final String WRITERS = "writers/";
     public static final String SHARDS = "shards/";

@@ -88,12 +88,14 @@ public sealed interface PinnedObjects {
         }
     }
 
-    /** The shards' objects that a finished snapshot lists. */
+    /** The shards' objects and the attachments that a finished snapshot lists. */
     @Tag(5)
     record OfSnapshot(@Tag(1) String uuid) implements PinnedObjects {
         @Override
         public Predicate<String> matcher(Lists lists) {
-            return lists.ofSnapshot(uuid).and(key -> Keys.parseSegmentKey(key) != null);
+            Map<String, Predicate<String>> read = new HashMap<>();
+            return key -> (key.startsWith(Keys.ATTACHMENTS) || Keys.parseSegmentKey(key) != null)
+                    && read.computeIfAbsent(uuid, lists::ofSnapshot).test(key);
         }
     }
 

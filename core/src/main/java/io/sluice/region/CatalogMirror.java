@@ -6,18 +6,22 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.ChangeTerms;
+import io.sluice.catalog.CopyRoom;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Region;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Uuids;
 import io.sluice.json.Json;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.region.GlobalMirror.Occasion;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
+import io.sluice.runtime.SafetyTimes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -58,6 +62,7 @@ final class CatalogMirror {
     private final CatalogService catalogs;
     private final RegionHost host;
     private final Leader leader;
+    private final CopyRoom room;
     private final Turns<Boolean> turns;
 
     /** By an attachment's key, or the uuid of an index that a rule matches. */
@@ -76,6 +81,7 @@ final class CatalogMirror {
 
     CatalogMirror(NodeContext node, CatalogService catalogs, RegionHost host, Leader leader) {
         this.host = host;
+        this.room = new CopyRoom(node.fibers(), node.memory());
         this.fibers = node.fibers();
         this.catalogs = catalogs;
         this.leader = leader;
@@ -201,6 +207,13 @@ final class CatalogMirror {
     }
 
     private void store(Catalog own, CatalogObject theirs, Order order, ChangeTerms terms) {
+        try (MemoryClaim copies = room.open()) {
+            store(own, theirs, order, terms, copies);
+        }
+    }
+
+    /** @param copies pays for the leader's attachments, which are held until the change is stored */
+    private void store(Catalog own, CatalogObject theirs, Order order, ChangeTerms terms, MemoryClaim copies) {
         MirroredIndices indices = new MirroredIndices(theirs);
         if (MirroredIndices.followers(own).anyMatch(indices::hasSwitched)) {
             fibers.sleep(BEFORE_A_SWITCH_MILLIS);
@@ -221,7 +234,7 @@ final class CatalogMirror {
                         .toList();
         UnaryOperator<Catalog> items = indices.hasLostItems(base)
                 ? UnaryOperator.identity()
-                : readItems(base, indices, added.isEmpty() ? order.occasion() : Occasion.START);
+                : readItems(base, indices, added.isEmpty() ? order.occasion() : Occasion.START, copies);
         BiFunction<Catalog, List<IndexMetadata>, Catalog> change = (catalog, adding) -> {
             requireAsPlanned(own, catalog);
             Catalog ordered = order.change().apply(items.apply(prepare.apply(catalog)));
@@ -268,13 +281,18 @@ final class CatalogMirror {
         if (!same) throw new SluiceException(503, OVERTAKEN, "other nodes keep changing what this cluster follows");
     }
 
-    private UnaryOperator<Catalog> readItems(Catalog own, MirroredIndices indices, Occasion occasion) {
+    private UnaryOperator<Catalog> readItems(
+            Catalog own, MirroredIndices indices, Occasion occasion, MemoryClaim copies) {
         CatalogObject theirs = indices.leader();
         Supplier<GlobalMirror> plan = () -> {
             Set<String> aside = Set.copyOf(setAside.keySet());
             return fibers.call(() -> itemsFor(theirs, own, occasion, aside));
         };
         GlobalMirror wanted = plan.get();
+        // Each is copied once more as it arrives.
+        LongSummaryStatistics sizes =
+                wanted.needed().stream().mapToLong(Attachment::bytes).summaryStatistics();
+        room.await(copies, sizes.getSum() + Math.max(0, sizes.getMax()), SafetyTimes.REQUEST_DEADLINE);
         List<Attachment> whole = new ArrayList<>();
         for (Attachment each : wanted.needed()) {
             try {

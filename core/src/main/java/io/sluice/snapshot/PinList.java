@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record PinList(List<String> keys) {
     /** For fibers only. */
     static void store(Fibers fibers, Requests requests, String uuid, SnapshotContent content) {
-        byte[] bytes = fibers.call(() -> new PinList(content.keys().toList()).encode());
+        byte[] bytes = fibers.call(() -> new PinList(content.pinnedKeys().toList()).encode());
         requests.putWhole(Keys.pinList(uuid), BlobStore.Body.of(bytes));
     }
 

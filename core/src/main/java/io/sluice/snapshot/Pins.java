@@ -7,11 +7,14 @@ import io.sluice.blob.Requests;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.CatalogPins;
+import io.sluice.catalog.CopyRoom;
 import io.sluice.catalog.RetentionHolds;
 import io.sluice.format.Keys;
 import io.sluice.format.Pin;
 import io.sluice.format.PinnedObjects;
 import io.sluice.id.ShardId;
+import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Fibers;
 import io.sluice.shard.ShardHost;
 import java.util.HashMap;
@@ -36,6 +39,7 @@ public final class Pins implements PinnedObjects.Lists {
     private final Fibers fibers;
     private final Requests requests;
     private final ShardHost host;
+    private final CopyRoom room;
     private final long borrowedLastsMillis;
     private final Map<String, KeySet> bySnapshot = new HashMap<>();
     private final Map<ShardId, Reading> byBorrower = new HashMap<>();
@@ -44,7 +48,8 @@ public final class Pins implements PinnedObjects.Lists {
 
     private record Reading(KeySet keys, long atMillis) {}
 
-    public Pins(Fibers fibers, Requests requests, ShardHost host, long graceMillis) {
+    public Pins(Fibers fibers, Requests requests, ShardHost host, long graceMillis, MemoryBudget memory) {
+        this.room = new CopyRoom(fibers, memory);
         this.fibers = fibers;
         this.requests = requests;
         this.host = host;
@@ -62,9 +67,8 @@ public final class Pins implements PinnedObjects.Lists {
             return host.unpinnedInKnownCatalog(garbage);
         Catalog catalog = readCatalog();
         RetentionHolds holds = catalog.holds();
-        bySnapshot.keySet().removeIf(uuid -> !holds.lists(uuid));
         byBorrower.values().removeIf(reading -> fibers.millis() - reading.atMillis() >= borrowedLastsMillis);
-        List<String> free = Pin.unpinned(garbage, CatalogPins.of(catalog), this);
+        List<String> free = Pin.unpinned(garbage, CatalogPins.of(catalog), listsOf(catalog));
         // A restored shard may have given an object back just after a snapshot of it pinned that object.
         return free.isEmpty()
                         || holds.loans().isEmpty()
@@ -73,12 +77,21 @@ public final class Pins implements PinnedObjects.Lists {
                 : List.of();
     }
 
+    /** It forgets the lists of other snapshots. */
+    public PinnedObjects.Lists listsOf(Catalog catalog) {
+        bySnapshot.keySet().removeIf(uuid -> !catalog.holds().lists(uuid));
+        return this;
+    }
+
     @Override
     public Predicate<String> ofSnapshot(String uuid) {
         if (!bySnapshot.containsKey(uuid))
             reads.run(Keys.snapshot(uuid), () -> {
-                SnapshotContent content = SnapshotContent.read(fibers, requests, uuid);
-                bySnapshot.put(uuid, fibers.call(() -> new KeySet(content.keys())));
+                SnapshotContent.Held held = SnapshotContent.read(fibers, requests, uuid, room);
+                try (MemoryClaim _ = held.claim()) {
+                    bySnapshot.put(
+                            uuid, fibers.call(() -> new KeySet(held.content().pinnedKeys())));
+                }
             });
         if (!bySnapshot.containsKey(uuid))
             reads.run(Keys.pinList(uuid), () -> {

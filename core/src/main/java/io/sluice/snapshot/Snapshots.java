@@ -1,5 +1,6 @@
 package io.sluice.snapshot;
 
+import io.sluice.binary.Formats;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
@@ -9,19 +10,21 @@ import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.blob.StoreHealth;
 import io.sluice.catalog.AlreadyExistsException;
+import io.sluice.catalog.Attachment;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.ChangeTerms;
-import io.sluice.catalog.GlobalState;
+import io.sluice.catalog.CopyRoom;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.SnapshotEntry;
-import io.sluice.catalog.SynonymSets;
 import io.sluice.cluster.ClusterView;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Keys;
 import io.sluice.format.Pin;
 import io.sluice.id.Uuids;
+import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Fibers;
 import io.sluice.transport.Transport;
 import java.util.List;
@@ -46,6 +49,10 @@ public final class Snapshots {
     private static final long STORE_PATIENCE_MILLIS = 30_000;
     private static final long ORPHANS_EVERY_MILLIS = 5_000;
     private static final int MOST_ROUNDS_TO_READ_ALL_PINS = 60;
+    private static final int LOOKS_AT_ONCE = 8;
+
+    /** Of attachments: the objects, a field's buffer that doubles, and the record. */
+    private static final int COPIES_WHILE_WRITTEN = 5;
 
     private final Fibers fibers;
     private final Bucket bucket;
@@ -53,6 +60,7 @@ public final class Snapshots {
     private final Transport transport;
     private final ClusterView cluster;
     private final SnapshotJobs jobs;
+    private final CopyRoom room;
 
     /** The first completes once the catalog lists the snapshot, and the second once it has succeeded or failed. */
     public record Taking(CompletableFuture<Void> listed, CompletableFuture<SnapshotEntry> ended) {}
@@ -60,7 +68,14 @@ public final class Snapshots {
     /** An index of a snapshot, and the new index that it is to become. */
     public record Restored(SnapshotContent.Index source, IndexMetadata index) {}
 
-    public Snapshots(Fibers fibers, Bucket bucket, CatalogService catalogs, Transport transport, ClusterView cluster) {
+    public Snapshots(
+            Fibers fibers,
+            Bucket bucket,
+            CatalogService catalogs,
+            Transport transport,
+            ClusterView cluster,
+            MemoryBudget memory) {
+        this.room = new CopyRoom(fibers, memory);
         this.fibers = fibers;
         this.bucket = bucket;
         this.catalogs = catalogs;
@@ -146,17 +161,22 @@ public final class Snapshots {
                         Objects.requireNonNull(latest.byUuid(index.uuid())).withAliases(index.aliases()),
                         Objects.requireNonNull(pinned.get(index.uuid()))))
                 .toList();
-        GlobalState global = GlobalState.of(latest);
-        SnapshotContent content = withGlobalState || global.isEmpty()
-                ? new SnapshotContent(held, global.readWhole(requestsFor(job)))
-                : new SnapshotContent(
-                        held,
-                        null,
-                        held.stream()
-                                .flatMap(index -> SynonymSets.usedBy(index.metadata(), latest).stream())
-                                .distinct()
-                                .map(set -> set.readWhole(requestsFor(job)))
-                                .toList());
+        SnapshotContent content = SnapshotContent.of(held, latest, withGlobalState);
+        if (Formats.atLevel(Formats.LINEAGE_LEVEL)) {
+            fibers.map(content.pinnedAttachments(), LOOKS_AT_ONCE, each -> each.requireStored(requestsFor(job)));
+            store(job, content);
+            return;
+        }
+        // An older node would not keep what it pins.
+        long bytes = content.pinnedAttachments().stream()
+                .mapToLong(Attachment::bytes)
+                .sum();
+        try (MemoryClaim _ = room.take(COPIES_WHILE_WRITTEN * bytes, SnapshotJobs.LONGEST_MILLIS / 2)) {
+            store(job, content.withWholeAttachments(requestsFor(job)));
+        }
+    }
+
+    private void store(RetentionHolds.Job job, SnapshotContent content) {
         requestsFor(job).putWhole(Keys.snapshot(job.id()), BlobStore.Body.of(fibers.call(content::encode)));
         PinList.store(fibers, requestsFor(job), job.id(), content);
     }
@@ -190,13 +210,16 @@ public final class Snapshots {
                     "the bucket has " + MAX_SNAPSHOTS + " snapshots, which is the limit. Delete one first.");
     }
 
-    /** What a snapshot that has succeeded holds. */
-    public CompletableFuture<SnapshotContent> read(SnapshotEntry entry) {
+    /** Gives the step what a snapshot that has succeeded holds. That counts until the step has ended. */
+    public <T> CompletableFuture<T> reading(SnapshotEntry entry, Function<SnapshotContent, CompletableFuture<T>> step) {
         return offFiber(() -> {
-            long deadline = fibers.millis() + STORE_PATIENCE_MILLIS;
-            return SnapshotContent.read(
-                    fibers, bucket.requests(Priority.URGENT, () -> fibers.millis() < deadline), entry.uuid());
-        });
+                    long deadline = fibers.millis() + STORE_PATIENCE_MILLIS;
+                    Requests requests = bucket.requests(Priority.URGENT, () -> fibers.millis() < deadline);
+                    return SnapshotContent.read(fibers, requests, entry.uuid(), room);
+                })
+                .thenCompose(held -> held.claim()
+                        .closeAfter(CompletableFuture.completedFuture(held.content())
+                                .thenCompose(step)));
     }
 
     /**
@@ -285,8 +308,11 @@ public final class Snapshots {
             boolean listed = keys.contains(Keys.pinList(uuid));
             if (listed && i % turns != round % turns) continue;
             lists.run(uuid, () -> {
-                if (!listed || PinList.isDamaged(fibers, requests, uuid))
-                    PinList.store(fibers, requests, uuid, SnapshotContent.read(fibers, requests, uuid));
+                if (listed && !PinList.isDamaged(fibers, requests, uuid)) return;
+                SnapshotContent.Held held = SnapshotContent.read(fibers, requests, uuid, room);
+                try (MemoryClaim _ = held.claim()) {
+                    PinList.store(fibers, requests, uuid, held.content());
+                }
             });
         }
     }

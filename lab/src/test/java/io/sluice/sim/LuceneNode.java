@@ -174,7 +174,7 @@ final class LuceneNode implements Machine {
             writes = new WriteRouter(catalog, view, transport, scheduler, memory);
             rebuilds = new Feeds.Means(catalog, writes, scheduler, memory);
             primaries.feedWith(new Feeds(rebuilds));
-            snapshots = new Snapshots(fibers, bucket, catalog, transport, view);
+            snapshots = new Snapshots(fibers, bucket, catalog, transport, view, memory);
             fibers.start(() -> snapshots.tend(() -> name.endsWith("1"), GRACE_MILLIS));
             // Two nodes do the controller's chores, as when one has not noticed its successor.
             if (regions != null) regions.tend(() -> name.endsWith("1") || name.endsWith("2"), snapshots);
@@ -182,7 +182,7 @@ final class LuceneNode implements Machine {
             fibers.start(stored::keepFresh);
             ready = true;
             Janitor janitor = new Janitor(context);
-            DefinitionCleanup definitions = new DefinitionCleanup(fibers, bucket, catalog);
+            DefinitionCleanup definitions = new DefinitionCleanup(fibers, bucket, catalog, janitor.pins()::listsOf);
             while (name.endsWith("1")) {
                 fibers.sleep(GRACE_MILLIS);
                 List<ShardId> deleted = catalog.current().deleted();

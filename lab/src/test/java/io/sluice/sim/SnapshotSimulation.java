@@ -173,7 +173,7 @@ final class SnapshotSimulation implements SimBucket.Observer {
             return CompletableFuture.completedFuture(false);
         String name = "r" + names++;
         int choice = world.random().nextInt(entry.indices().size());
-        return run.snapshots.read(entry).thenCompose(content -> {
+        return run.snapshots.reading(entry, content -> {
             SnapshotContent.Index source = content.indices().get(choice);
             IndexMetadata index = source.metadata().copy(name, name, 0);
             acknowledged.put(

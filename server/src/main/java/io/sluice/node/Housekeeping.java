@@ -74,7 +74,8 @@ record Housekeeping(NodeContext node, ClusterMember cluster, CatalogService cata
 
     void tendBucket() {
         Janitor janitor = new Janitor(node);
-        DefinitionCleanup definitions = new DefinitionCleanup(node.fibers(), node.bucket(), catalog);
+        DefinitionCleanup definitions =
+                new DefinitionCleanup(node.fibers(), node.bucket(), catalog, janitor.pins()::listsOf);
         PeriodicSteps<String> steps = node.bucket()
                 .requests(Priority.CLEANUP, () -> true)
                 .steps(PeriodicSteps.SHORT_MILLIS, node.cleanupGraceMillis());

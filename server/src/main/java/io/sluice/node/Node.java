@@ -254,7 +254,7 @@ final class Node {
         lag.start();
         WriteRouter writes = new WriteRouter(catalog, cluster, transport, Scheduler.system(), memory);
         host.hastenWith(writes);
-        Snapshots snapshots = new Snapshots(fibers, bucket, catalog, transport, cluster);
+        Snapshots snapshots = new Snapshots(fibers, bucket, catalog, transport, cluster, memory);
         staleness = new StalenessSetting(fibers, transport, cluster, disk.loadStaleness(), disk::saveStaleness);
         fibers.start(staleness::run);
         jobs = new JobService(fibers, bucket, transport, cluster, catalog);

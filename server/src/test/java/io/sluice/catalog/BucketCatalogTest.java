@@ -9,6 +9,7 @@ import io.sluice.binary.Formats;
 import io.sluice.blob.Bucket;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Keys;
+import io.sluice.format.PinnedObjects;
 import io.sluice.id.ShardId;
 import io.sluice.json.Json;
 import io.sluice.runtime.Deadline;
@@ -560,7 +561,10 @@ final class BucketCatalogTest {
             SimFibers fibers = new SimFibers(world);
             SimStore store = new SimStore(world, objects, fibers, faults);
             DefinitionCleanup cleanup = new DefinitionCleanup(
-                    fibers, new Bucket(fibers, _ -> store, Bucket.PART_BYTES), share(world, "c", List.of()));
+                    fibers,
+                    new Bucket(fibers, _ -> store, Bucket.PART_BYTES),
+                    share(world, "c", List.of()),
+                    _ -> PinnedObjects.Lists.UNREAD);
             fibers.start(() -> {
                 while (true) cleanup.sweep();
             });
@@ -587,7 +591,10 @@ final class BucketCatalogTest {
             SimFibers fibers = new SimFibers(world);
             SimStore store = new SimStore(world, objects, fibers, faults);
             DefinitionCleanup cleanup = new DefinitionCleanup(
-                    fibers, new Bucket(fibers, _ -> store, Bucket.PART_BYTES), share(world, "c", List.of()));
+                    fibers,
+                    new Bucket(fibers, _ -> store, Bucket.PART_BYTES),
+                    share(world, "c", List.of()),
+                    _ -> PinnedObjects.Lists.UNREAD);
             fibers.start(() -> {
                 while (true) cleanup.sweep();
             });
@@ -614,6 +621,30 @@ final class BucketCatalogTest {
                         .isEqualTo(each.name());
             }
         }
+    }
+
+    @Test
+    void aStagedSetWhoseNodeHasDiedIsRemovedAfterAWhile() {
+        World world = new World(1);
+        SimFibers fibers = new SimFibers(world);
+        SimStore store = new SimStore(world, objects, fibers, faults);
+        SharedCatalog node = share(world, "a", List.of());
+        DefinitionCleanup cleanup = new DefinitionCleanup(
+                fibers, new Bucket(fibers, _ -> store, Bucket.PART_BYTES), node, _ -> PinnedObjects.Lists.UNREAD);
+        fibers.start(() -> {
+            while (true) {
+                cleanup.sweep();
+                fibers.sleep(10_000);
+            }
+        });
+        Attachment staged = Attachment.of(SynonymSets.STAGED, "shop/draft", new byte[1]);
+        node.update(old -> old.with(old.extensions().attaching(List.of(staged))));
+
+        world.runFor(DefinitionCleanup.LONGEST_STAGED_MILLIS / 2);
+        assertThat(read(world, objects).extensions().attachments()).hasSize(1);
+        world.runFor(DefinitionCleanup.LONGEST_STAGED_MILLIS);
+        assertThat(read(world, objects).extensions().attachments()).isEmpty();
+        assertThat(objects.objects().keySet()).noneMatch(key -> key.startsWith(Keys.ATTACHMENTS));
     }
 
     private UnaryOperator<Catalog> create(String name) {

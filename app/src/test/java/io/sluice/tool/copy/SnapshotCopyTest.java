@@ -9,6 +9,7 @@ import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.blob.RetryLimit;
 import io.sluice.blob.StoreRequest;
+import io.sluice.catalog.Attachment;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.GlobalState;
@@ -59,6 +60,19 @@ final class SnapshotCopyTest {
         manifest = fibers.supply(() -> shard.readManifest(requests(source))).join();
         assertThat(copy(entry.name()).skipped()).isZero();
         assertThat(copy(entry.name()).copied()).isZero();
+    }
+
+    @Test
+    void aCopyHasTheAttachmentsThatItsSnapshotOnlyPins() {
+        Attachment whole = Attachment.of("model", "m", new byte[] {7});
+        Attachment pinned = new Attachment("model", "m", whole.tag(), whole.bytes(), null);
+        source.set(whole.key(), whole.object());
+        source.set(Keys.snapshot(entry.uuid()), new SnapshotContent(List.of(index), null, List.of(pinned)).encode());
+        copy(entry.name());
+        assertThat(SnapshotContent.decode(backup.bytes(Keys.snapshot(entry.uuid())))
+                        .synonymSets())
+                .singleElement()
+                .satisfies(copied -> assertThat(copied.object()).isEqualTo(whole.object()));
     }
 
     @Test

@@ -68,7 +68,10 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
                 done.addAndGet(bytes), total, () -> Text.size(done.get()) + " of about " + Text.size(total));
         fibers.map(lacking, streams, parts -> new ObjectCopy(fibers, from, to, parts).run(onBytes));
 
-        to.putWhole(Keys.snapshot(entry.uuid()), BlobStore.Body.of(content.encode()));
+        // The other bucket gets attachments inside the record, where no cleanup of its own definitions can take them.
+        to.putWhole(
+                Keys.snapshot(entry.uuid()),
+                BlobStore.Body.of(content.withWholeAttachments(from).encode()));
         if (vacancy != null) vacancy.requireUnbroken();
         list(entry, wanted.keySet());
         requirePresent(wanted.keySet());

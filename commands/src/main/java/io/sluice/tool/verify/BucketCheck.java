@@ -50,6 +50,9 @@ final class BucketCheck {
     private final Findings findings = new Findings();
     private final Set<ShardId> published = ConcurrentHashMap.newKeySet();
 
+    /** By their tags. Hundreds of snapshots may pin the same. */
+    private final Set<Long> soundAttachments = ConcurrentHashMap.newKeySet();
+
     /** @param unreferenced objects that the latest checkpoints and logs do not use, which is no damage. Empty if there is damage. */
     record Report(Findings findings, int indices, int shards, List<String> unreferenced) {}
 
@@ -199,8 +202,23 @@ final class BucketCheck {
                 .extensions()
                 .attachments()
                 .contains(attachment)) return;
+        checkObjectOf(attachment);
+    }
+
+    private void checkObjectOf(Attachment attachment) {
         findings.referenced.add(attachment.key());
+        if (soundAttachments.contains(attachment.tag())) return;
         var _ = bucket.require(attachment.key(), Attachment::contentOf);
+        soundAttachments.add(attachment.tag());
+    }
+
+    /** A snapshot without the attachments that it has whole. */
+    private record Listed(List<SnapshotContent.Index> indices, List<Attachment> pinned) {}
+
+    /** One at a time, since each may have 64 MB of those. */
+    private synchronized Listed readSnapshot(String uuid) {
+        SnapshotContent content = bucket.require(Keys.snapshot(uuid), SnapshotContent::decode);
+        return new Listed(content.indices(), content.pinnedAttachments());
     }
 
     private void checkSnapshot(String uuid, Set<String> problems) {
@@ -209,8 +227,9 @@ final class BucketCheck {
                 .holds()
                 .lists(uuid)) return;
         findings.referenced.add(Keys.snapshot(uuid));
-        for (SnapshotContent.Index index :
-                bucket.require(Keys.snapshot(uuid), SnapshotContent::decode).indices()) {
+        Listed content = readSnapshot(uuid);
+        content.pinned().forEach(this::checkObjectOf);
+        for (SnapshotContent.Index index : content.indices()) {
             for (ShardId shard : index.metadata().shardIds())
                 new ShardCheck(bucket, findings, shard, quick, true)
                         .checkCheckpoint(index.shards().get(shard.number()).checkpoint(), problems);

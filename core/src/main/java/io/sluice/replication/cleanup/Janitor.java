@@ -65,10 +65,15 @@ public final class Janitor {
         this.node = node;
         this.requests = node.bucket().requests(Priority.CLEANUP, () -> true);
         this.seals = new Seals(node.fibers(), requests);
-        this.pins = new Pins(node.fibers(), requests, node.host(), node.cleanupGraceMillis());
+        this.pins = new Pins(node.fibers(), requests, node.host(), node.cleanupGraceMillis(), node.memory());
         this.steps = requests.steps(node.cleanupGraceMillis(), node.cleanupGraceMillis());
         this.items = requests.steps(PeriodicSteps.SHORT_MILLIS, node.cleanupGraceMillis());
         this.deletions = requests.deletions();
+    }
+
+    /** So that the cleanup of attachments need not read each snapshot again. */
+    public Pins pins() {
+        return pins;
     }
 
     /** {@code inCatalog} only saves requests: a shard's objects go only if its owner record is the tombstone. */

@@ -52,7 +52,7 @@ final class WriterCleanup {
         this.node = node;
         this.writer = writer;
         this.requests = node.bucket().requests(Priority.CLEANUP, writer::running);
-        this.pins = new Pins(node.fibers(), requests, node.host(), node.cleanupGraceMillis());
+        this.pins = new Pins(node.fibers(), requests, node.host(), node.cleanupGraceMillis(), node.memory());
         long sweepMillis = ROUNDS_PER_SWEEP * node.cleanupGraceMillis() / 2;
         this.steps = requests.steps(node.cleanupGraceMillis() / 2, node.cleanupGraceMillis());
         this.items = requests.steps(PeriodicSteps.SHORT_MILLIS, sweepMillis);

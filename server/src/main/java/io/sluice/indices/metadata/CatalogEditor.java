@@ -169,8 +169,18 @@ public final class CatalogEditor {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    /** For a change that a job will store later, by other means. It fails if the result would be refused here. */
-    public CompletableFuture<?> judgeAhead(Catalog before, Catalog after) {
+    /**
+     * For a change that a job will store later, by other means. It fails if the judge would refuse it now. Whatever else is wrong with
+     * the change is left to the job, which has the latest catalog.
+     */
+    public CompletableFuture<?> judgeAhead(UnaryOperator<Catalog> change) {
+        Catalog before = catalogs.current();
+        Catalog after;
+        try {
+            after = change.apply(before);
+        } catch (SluiceException _) {
+            after = before;
+        }
         return Objects.requireNonNullElse(judge.judge(before, after), CompletableFuture.completedFuture(true));
     }
 

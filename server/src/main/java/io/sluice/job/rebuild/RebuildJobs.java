@@ -121,6 +121,7 @@ public final class RebuildJobs {
             IndexMetadata target = begun.byUuid(order.targetUuid());
             var _ = IndexLifecycle.neededCopies(asked.activeCopies(), Objects.requireNonNull(target));
         });
+        Failures.await(editor.judgeAhead(latest -> order.begin(latest, 0, lifecycle)));
         Overtaking overtaking = Overtaking.ofJob(catalog, 1, request.isAwaited());
         CompletableFuture<Void> begun = new CompletableFuture<>();
         JobService.Started job = jobs.start(

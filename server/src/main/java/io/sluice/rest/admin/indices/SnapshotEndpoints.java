@@ -197,7 +197,7 @@ public record SnapshotEndpoints(
 
     private CompletableFuture<List<IndexMetadata>> restore(
             SnapshotEntry entry, RestoreRequest restore, ChangeTerms terms, Overtaking overtaking, Duration timeout) {
-        return snapshots.read(entry).thenCompose(content -> {
+        return snapshots.reading(entry, content -> {
             List<Snapshots.Restored> indices = restore.choose(content, System.currentTimeMillis());
             GlobalState global = restore.globalState(content);
             Narrowing add = new Narrowing(catalog -> {
@@ -220,8 +220,8 @@ public record SnapshotEndpoints(
             });
             List<IndexMetadata> added =
                     indices.stream().map(Snapshots.Restored::index).toList();
-            return snapshots
-                    .restore(entry, indices, add, terms)
+            return editor.judgeAhead(add)
+                    .thenCompose(_ -> snapshots.restore(entry, indices, add, terms))
                     .thenCompose(change -> awaitNames(added, new CatalogEditor.Stored(change, add.indices()), timeout));
         });
     }
