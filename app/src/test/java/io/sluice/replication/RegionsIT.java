@@ -148,6 +148,84 @@ final class RegionsIT {
         put(EAST, "kept", 4);
     }
 
+    @Test
+    void theFileKeepsVersionsAndLaterUpdatesAndGoesIntoNoReplacedIndex(@TempDir Path folder) throws IOException {
+        EAST.call("PUT", "/feed-1", """
+                {"settings": {"number_of_replicas": 0, "max_result_window": 2, "gc_deletes": "1h"}, "aliases": {"feed": {}}}""").ok();
+        String at = "?refresh=true&version_type=external&version=";
+        for (String id : List.of("changed", "sold", "confirmed"))
+            EAST.call("PUT", "/feed/_doc/" + id + at + 10, "{\"price\": 10}").ok();
+        WEST.call("PUT", BASE + "feed-1/_start", FOLLOW.replace("items-1", "feed-1"))
+                .ok();
+        eventually(() -> assertThat(WEST.get("/feed/_count").body()).contains("\"count\":3"));
+        WEST.call("POST", BASE + "feed-1/_pause", "{}").ok();
+        assertThat(WEST.get("/_cluster/health/feed-1").body())
+                .contains("stopped following")
+                .doesNotContain("green");
+        assertThat(WEST.call("PUT", "/feed-1/_clone/feed-copy", "").body()).contains("may lack writes");
+        for (String id : List.of("changed", "new", "confirmed"))
+            EAST.call("PUT", "/feed/_doc/" + id + at + 30, "{\"price\": 30}").ok();
+        EAST.call("DELETE", "/feed/_doc/sold" + at + 30, "").ok();
+        EAST.call("POST", "/feed-1/_close", "").ok();
+        String other = EAST.call("PUT", "/other/_doc/1?token=true", "{}")
+                .ok()
+                .path("token")
+                .asText();
+        assertThat(WEST.get("/feed/_search?size=1&token=" + other).body()).contains("may lack the token's writes");
+        WEST.call("POST", BASE + "feed-1/_promote?force=true", "").ok();
+        WEST.call("POST", "/feed/_update/confirmed", "{\"doc\": {\"price\": 10}}")
+                .ok();
+        eventually(() -> assertThat(WEST.get(BASE + "feed-1/_status").body()).contains("\"old_leader_fenced\":true"));
+
+        String file = folder.resolve("left.ndjson").toString();
+        Script.run("export-left-behind", "feed-1", file, "--url", EAST.url(), "--new-url", WEST.url())
+                .succeeded();
+        WEST.call("PUT", "/feed-2", "").ok();
+        String move = """
+                {"actions": [{"remove": {"index": "feed-*", "alias": "feed"}}, {"add": {"index": "%s", "alias": "feed"}}]}""";
+        WEST.call("POST", "/_aliases", move.formatted("feed-2")).ok();
+        assertThat(WEST.call("POST", "/_bulk", Files.readString(Path.of(file)))
+                        .ok()
+                        .findValuesAsText("status"))
+                .containsExactly("400", "400", "400", "400");
+        WEST.call("POST", "/_aliases", move.formatted("feed-1")).ok();
+        WEST.call("POST", "/_bulk", Files.readString(Path.of(file))).ok();
+
+        for (String id : List.of("changed", "new", "sold"))
+            assertThat(WEST.call("PUT", "/feed/_doc/" + id + at + 20, "{}").status())
+                    .as(id)
+                    .isEqualTo(409);
+        assertThat(WEST.get("/feed/_doc/confirmed").body()).contains("\"_version\":10", "\"price\": 10");
+        assertThat(Script.run("export", "feed-1", folder.resolve("all.ndjson").toString(), "--url", EAST.url())
+                        .succeeded()
+                        .output())
+                .contains("3 exported");
+    }
+
+    @Test
+    void aFollowersCloneWaitsForWritesThatTheLeaderHasNotPublished() {
+        EAST.call("PUT", "/slow", """
+                {"settings": {"number_of_replicas": 0, "refresh_interval": "4s", "history.retention": "1h"}}""").ok();
+        WEST.call("PUT", BASE + "slow/_start", FOLLOW.replace("items-1", "slow"))
+                .ok();
+        eventually(() -> WEST.get("/slow/_count").ok());
+        EAST.call("PUT", "/slow/_doc/1", "{}").ok();
+        WEST.call("PUT", "/slow/_clone/slow-copy", "").ok();
+        WEST.get("/slow-copy/_doc/1").ok();
+
+        assertThat(WEST.get("/slow/_history").body()).contains("only its leader keeps a history");
+        EAST.call("PUT", "/slow/_settings", "{\"blocks.read_only\": true}").ok();
+        eventually(() -> assertThat(WEST.get("/slow/_settings").body()).contains("read_only"));
+        WEST.call("DELETE", "/slow", "").ok();
+    }
+
+    @Test
+    void aWildcardReadsNoScratchIndex() {
+        WEST.call("PUT", "/.sluice-scratch-of-a-test/_doc/1?refresh=true", "{}").ok();
+        assertThat(WEST.get("/*of-a-test/_count").body()).contains("\"count\":0");
+        assertThat(WEST.get("/.sluice-scratch-of-a-test/_count").body()).contains("\"count\":1");
+    }
+
     private static void put(TestCluster cluster, String id, int price) {
         cluster.call("PUT", "/items-1/_doc/" + id, "{\"price\": " + price + "}").ok();
     }

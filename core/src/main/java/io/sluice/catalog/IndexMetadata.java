@@ -39,6 +39,9 @@ public record IndexMetadata(
     public static final String DEFAULT_GC_DELETES = "60s";
     public static final String HISTORY_RETENTION = "history.retention";
 
+    /** An index whose name starts so is a tool's, for a moment. Only a request that names it reads it, and no rule follows it. */
+    public static final String SCRATCH_PREFIX = ".sluice-scratch-";
+
     /** The setting by which OpenSearch shows that an index is closed. */
     private static final String CLOSED = "verified_before_close";
 
@@ -148,6 +151,14 @@ public record IndexMetadata(
         return withClosed(true).with(origin().with(Unfinished.CLOSED));
     }
 
+    /** Whether a rebuild's switch has put it, or the index that it is a copy of, in the place of the one with that uuid. */
+    boolean isSwitchedFrom(String sourceUuid) {
+        return definition.damage() == null
+                && origin().sourceUuid().equals(sourceUuid)
+                && !origin().branched()
+                && origin().switchPoint() != null;
+    }
+
     public ShardId shard(int number) {
         return new ShardId(uuid, number);
     }
@@ -217,6 +228,10 @@ public record IndexMetadata(
     public IndexMetadata with(Region next) {
         return new IndexMetadata(
                 name, uuid, createdMillis, shards, replicas, refreshMillis, definition, aliases, next, unknown);
+    }
+
+    public boolean isScratch() {
+        return name.startsWith(SCRATCH_PREFIX);
     }
 
     public Region requireRegion() {

@@ -86,17 +86,11 @@ public record OwedFence(
     private List<IndexMetadata> switchedFrom(String uuid, Catalog theirs) {
         Map<Long, IndexMetadata> bySwitch = new LinkedHashMap<>();
         theirs.indices().values().stream()
-                .filter(index -> index.definition().damage() == null)
+                .filter(index -> index.isSwitchedFrom(uuid))
                 .sorted(Comparator.comparingLong(IndexMetadata::createdMillis))
-                .forEach(index -> {
-                    IndexOrigin origin = index.origin();
-                    IndexOrigin.SwitchPoint point = origin.switchPoint();
-                    if (origin.sourceUuid().equals(uuid)
-                            && !origin.branched()
-                            && point != null
-                            && point.catalogVersion() >= leaderVersion)
-                        bySwitch.putIfAbsent(point.catalogVersion(), index);
-                });
+                .forEach(index -> bySwitch.putIfAbsent(
+                        Objects.requireNonNull(index.origin().switchPoint()).catalogVersion(), index));
+        bySwitch.keySet().removeIf(version -> version < leaderVersion);
         return List.copyOf(bySwitch.values());
     }
 }

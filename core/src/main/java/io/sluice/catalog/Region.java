@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,9 @@ public record Region(
 
     /** The reason of a pause that was asked for. */
     public static final String BY_OPERATOR = "User initiated";
+
+    /** The reason of a fence that a forced promotion has set. */
+    private static final String BY_FORCE = "the other region was promoted by force";
 
     /** The order is stored. */
     public enum Role {
@@ -184,16 +188,39 @@ public record Region(
                 : 0;
     }
 
+    /** Whether its primaries must forget no delete, for a later export of what was left behind or for the sending of one. */
+    public static boolean needsEveryDelete(IndexMetadata index, Catalog catalog) {
+        return remembersDeletesFrom(index, catalog) > 0
+                || (index.region() != null && index.region().role == Role.FENCED);
+    }
+
+    /** The index that has taken a promoted one's place here, by getting its alias or, if it had none, by a rebuild's switch. Or null. */
+    public static @Nullable IndexMetadata replacementOf(IndexMetadata index, Catalog catalog) {
+        Promotion promotion = index.requireRegion().promotion;
+        List<String> aliases = promotion == null
+                ? List.of()
+                : promotion.names.stream()
+                        .filter(name -> !catalog.byAlias(name).isEmpty())
+                        .toList();
+        Stream<IndexMetadata> others = aliases.isEmpty()
+                ? catalog.indices().values().stream().filter(other -> other.isSwitchedFrom(index.uuid()))
+                : aliases.stream()
+                        .filter(alias -> !index.aliases().has(alias))
+                        .flatMap(alias -> catalog.byAlias(alias).stream());
+        return others.findFirst().orElse(null);
+    }
+
     public static Region following(Peer leader) {
         return new Region(Role.FOLLOWING, leader.era() + 1, leader, 0, false, "", null, Ancestry.UNKNOWN, false);
     }
 
     /** An index that had no part before is given as null. */
-    public static Region fenced(@Nullable Region before, Peer successor) {
+    public static Region fenced(@Nullable Region before, Peer successor, boolean byForce) {
+        String why = byForce ? BY_FORCE : "";
         return before == null
-                ? new Region(Role.FENCED, 0, successor, 0, false, "", null, Ancestry.UNKNOWN, false)
+                ? new Region(Role.FENCED, 0, successor, 0, false, why, null, Ancestry.UNKNOWN, false)
                 : new Region(
-                        Role.FENCED, before.era, successor, 0, false, "", before.promotion, Ancestry.UNKNOWN, false);
+                        Role.FENCED, before.era, successor, 0, false, why, before.promotion, Ancestry.UNKNOWN, false);
     }
 
     /** A fenced index as it was before, for when its planned successor has given up. */
@@ -318,7 +345,8 @@ public record Region(
 
     /**
      * Throws a 403 if a change touches what an index has from its leader. Whatever may do that changes the index's region too. Its number of
-     * replicas is its own, one that stands still may give up aliases, and the result has the definition that it had.
+     * replicas is its own, one that stands still may give up aliases, and the result has the definition that it had. But one that was fenced by force may be
+     * opened and given other settings, so that it can be exported. Its successor's versions are far above any that it can reach.
      */
     static Catalog guard(Catalog before, Catalog after) {
         List<IndexMetadata> kept = new ArrayList<>();
@@ -328,7 +356,11 @@ public record Region(
             if (region == null || old == null || !region.equals(old.region())) continue;
             SluiceException refusal = region.refusal(index.name());
             if (refusal == null) continue;
-            boolean redefined = !index.definition().equals(old.definition());
+            boolean redefined = !index.definition().equals(old.definition())
+                    && !(region.reason.equals(BY_FORCE)
+                            && index.definition()
+                                    .mappingsText()
+                                    .equals(old.definition().mappingsText()));
             ObjectNode allowed = old.aliases().deepCopy();
             if (region.standsStill())
                 allowed.retain(

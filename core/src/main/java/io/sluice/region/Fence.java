@@ -48,7 +48,7 @@ final class Fence {
     }
 
     /** The catalog in which the index is fenced. A rebuild's switch would move its aliases to an index that is not. */
-    static Catalog closing(Catalog catalog, IndexMetadata index, Region.Peer successor) {
+    static Catalog closing(Catalog catalog, IndexMetadata index, Region.Peer successor, boolean byForce) {
         Region region = index.region();
         // A step of an earlier try may come late, and its fence could be lifted.
         if (region != null
@@ -57,7 +57,7 @@ final class Fence {
                 && region.peer().era() >= successor.era()) return catalog;
         Rebuild rebuild = catalog.rebuildFrom(index.uuid());
         return (rebuild == null ? catalog : Rebuild.cancelled(catalog, rebuild.job()))
-                .with(index.with(Region.fenced(index.region(), successor)));
+                .with(index.with(Region.fenced(region, successor, byForce)));
     }
 
     /** They are in the other region, so this waits as a takeover does that reaches none. That region's own failover usually comes first. */

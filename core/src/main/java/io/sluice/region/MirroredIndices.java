@@ -79,6 +79,7 @@ record MirroredIndices(CatalogObject leader) {
                 .toList();
         return theirs().indices().values().stream()
                 .filter(index -> matchesRule.test(index.name())
+                        && !index.isScratch()
                         && hasRoomFor(own, index.name())
                         && objectionTo(index) == null
                         && Region.pairedWith(index.uuid(), own) == null

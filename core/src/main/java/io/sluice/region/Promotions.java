@@ -74,7 +74,8 @@ record Promotions(
         Region.Peer self = Region.Peer.of(catalogs.current(), index, region.nextEra());
         try {
             leader.update(
-                    region.peer().cluster(), theirs -> Fence.closing(theirs, requireFenceable(index, theirs), self));
+                    region.peer().cluster(),
+                    theirs -> Fence.closing(theirs, requireFenceable(index, theirs), self, false));
             return true;
         } catch (SluiceException refusal) {
             if (refusal.status() >= 429) throw refusal;

@@ -46,7 +46,7 @@ record Settlement(NodeContext node, CatalogService catalogs, Leader leader) {
         for (IndexMetadata index : Stream.concat(Stream.ofNullable(rival), owed.heirsIn(theirs, own).stream())
                 .toList()) {
             IndexMetadata now = next.byUuid(index.uuid());
-            if (now != null) next = Fence.closing(next, now, owed.successor());
+            if (now != null) next = Fence.closing(next, now, owed.successor(), true);
         }
         return next;
     }

@@ -81,7 +81,7 @@ public record IndexExpression(
         IndexMetadata named = parts.size() == 1 ? catalog.indices().get(parts.getFirst()) : null;
         if (named != null && !named.closed() && (scope == null || scope.covers(named.name())))
             return List.of(new IndexTarget(named, List.of()));
-        List<IndexTarget> targets = targets(catalog);
+        List<IndexTarget> targets = withoutScratch(targets(catalog));
         if (ignoreUnavailable)
             return targets.stream().filter(target -> !target.index().closed()).toList();
         targets.forEach(IndexTarget::requireOpen);
@@ -102,6 +102,15 @@ public record IndexExpression(
                     String source = Rebuild.sourceFilling(target.index(), catalog);
                     return source == null || !uuids.contains(source) || names(target.index());
                 })
+                .toList();
+    }
+
+    private List<IndexTarget> withoutScratch(List<IndexTarget> targets) {
+        boolean hasScratch = false;
+        for (IndexTarget target : targets) hasScratch |= target.index().isScratch();
+        if (!hasScratch) return targets;
+        return targets.stream()
+                .filter(target -> !target.index().isScratch() || names(target.index()))
                 .toList();
     }
 

@@ -46,8 +46,13 @@ public record WriteCondition(Kind kind, long value, long term) {
         return new WriteCondition(Kind.ABSENT, 0, term);
     }
 
+    /** For a write that another region gave this version, to an id that has not been written or deleted in that term or a later one. Only version 7 has it. */
+    public static WriteCondition untouchedSince(long term, long version) {
+        return new WriteCondition(Kind.EXTERNAL_GTE, version, term);
+    }
+
     public boolean isUntouchedSince() {
-        return kind == Kind.ABSENT && term > 0;
+        return (kind == Kind.ABSENT || kind == Kind.EXTERNAL_GTE) && term > 0;
     }
 
     /** It holds of any other state than that one. */
@@ -107,7 +112,7 @@ public record WriteCondition(Kind kind, long value, long term) {
             case ABSENT -> current.deleted() && (term == 0 || revision.term() < term);
             case EXTERNAL -> value > revision.version();
             case EXTERNAL_INITIAL -> current.deleted() && revision.version() == 0;
-            case EXTERNAL_GTE -> value >= revision.version();
+            case EXTERNAL_GTE -> term > 0 ? revision.term() < term : value >= revision.version();
             case SEQ_NO -> !current.deleted() && revision.seqNo() == value && revision.term() == term;
         };
     }
@@ -139,7 +144,7 @@ public record WriteCondition(Kind kind, long value, long term) {
         String required = "required seqNo [" + value + "], primary term [" + term + "]. ";
         if (found == null) return required + "but no document was found";
         String current = "current version [" + found.version() + "]";
-        if (isUntouchedSince()) return "the document exists, or has been deleted since term [" + term + "]";
+        if (isUntouchedSince()) return "the document has been written or deleted since term [" + term + "]";
         return switch (kind) {
             case NONE, ABSENT, COPIED, OUTDATED, OWN_SHARD, EXTERNAL_INITIAL ->
                 "document already exists (" + current + ")";

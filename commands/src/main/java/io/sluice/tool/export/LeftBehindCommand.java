@@ -4,6 +4,8 @@ import static io.sluice.option.Arguments.require;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.Formats;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.client.NodeOptions;
 import io.sluice.client.Request;
 import io.sluice.json.Json;
@@ -47,8 +49,7 @@ public final class LeftBehindCommand implements Callable<Integer> {
 
     @Option(
             names = "--this-index-only",
-            description =
-                    "Go on even if the old region has moved an alias to another index, whose writes are left out.")
+            description = "Go on even if another index has taken this one's place in either region.")
     private boolean thisIndexOnly;
 
     @Mixin
@@ -68,6 +69,10 @@ public final class LeftBehindCommand implements Callable<Integer> {
             JsonNode promotion = statusOf(leader, name).path("promotion");
             if (!uuidOf(leader, name).equals(fenced.path("leader_uuid").asText()) || promotion.isMissingNode())
                 throw new IOException("[" + name + "] at the new leader is not the index that has taken over");
+            String uuid = uuidOf(old, index);
+            if (!promotion.path("old_leader_uuid").asText(uuid).equals(uuid))
+                throw new IOException("[" + name + "] never followed [" + index
+                        + "], which has taken the old leader's place since. Save it with `sluice export`");
             if (!promotion.path("old_leader_fenced").asBoolean())
                 throw new IOException(
                         "the new leader is still fencing [" + index + "]. Run this again in a few seconds");
@@ -77,13 +82,23 @@ public final class LeftBehindCommand implements Callable<Integer> {
                 throw new IOException("both regions were promoted by force, and [" + name + "] never followed [" + index
                         + "] in between. So each has writes that the other lacks, and no export would be exact. Keep ["
                         + index + "] with _clone, and replay your feed");
-            if (!thisIndexOnly) requireNoMovedAlias(old, leader, name);
+            if (!thisIndexOnly) {
+                requireNoMovedAlias(old, leader, name);
+                requireNotReplaced(name, promotion);
+            }
             export(old, leader, name, promotion, exportFile);
         }
         return 0;
     }
 
-    /** A rebuild's switch or a rollover behind the cut link has sent the later writes to an index that nobody has fenced. */
+    private static void requireNotReplaced(String name, JsonNode promotion) throws IOException {
+        if (promotion.has("replaced_by"))
+            throw new IOException("[" + promotion.path("replaced_by").asText() + "] has taken the place of [" + name
+                    + "] at the new leader, and cannot tell which of the file's writes are outdated. Replay your feed,"
+                    + " or run this again with --this-index-only for a file to go through yourself");
+    }
+
+    /** A rebuild's switch or a rollover behind the cut link has sent the later writes to another index. */
     private void requireNoMovedAlias(Connection old, Connection leader, String name)
             throws IOException, InterruptedException {
         JsonNode there = old.call("GET", "/_alias");
@@ -95,17 +110,17 @@ public final class LeftBehindCommand implements Callable<Integer> {
             for (Map.Entry<String, JsonNode> other : there.properties()) {
                 if (!other.getKey().equals(index)
                         && other.getValue().path("aliases").has(alias.getKey()))
-                    throw new IOException(
-                            "the old region has moved the alias [" + alias.getKey() + "] to ["
-                                    + other.getKey()
-                                    + "], which is not fenced. Its writes would be missing from the file. "
-                                    + "Stop them, save that index with `sluice export`, and run this again with --this-index-only");
+                    throw new IOException("the old region has moved the alias [" + alias.getKey() + "] to ["
+                            + other.getKey()
+                            + "], whose writes would be missing from the file. "
+                            + "Save that index with `sluice export`, and run this again with --this-index-only");
             }
         }
     }
 
     private void export(Connection old, Connection leader, String name, JsonNode promotion, ExportFile exportFile)
             throws IOException, InterruptedException {
+        if (isClosed(old, index)) old.call("POST", "/" + Connection.segment(index) + "/_open");
         SourceIndices.read(old, index, true).refresh(old);
         String snapshot = promotion.path("snapshot").asText();
         boolean restores = !snapshot.isEmpty()
@@ -116,26 +131,37 @@ public final class LeftBehindCommand implements Callable<Integer> {
                             + (snapshot.isEmpty()
                                     ? ""
                                     : " It has forgotten its deletes too, and will refuse each create."));
-        String base = restores ? "left-behind-" + Long.toHexString(System.nanoTime()) : name;
+        // The name is always the same, so that what a killed command has left goes with the next.
+        String base = restores ? IndexMetadata.SCRATCH_PREFIX + snapshot : name;
         try (OutputStream out = exportFile.open()) {
             if (restores) restore(leader, snapshot, base);
             ShardDifference difference = new ShardDifference(
-                    new ShardDifference.Side(old, index, SourceIndices.read(old, index, true)),
-                    new ShardDifference.Side(leader, base, SourceIndices.read(leader, base, true)),
+                    sideOf(old, index),
+                    sideOf(leader, base),
                     name,
                     promotion.path("first_term").asLong(),
                     out);
             for (JsonNode shard : promotion.path("shards"))
                 difference.write(
-                        shard.path("shard").asInt(),
-                        restores ? null : shard.path("last_seq_no").asLong());
+                        shard.path("shard").asInt(), shard.path("last_seq_no").asLong(), restores);
             System.out.printf(
                     "%s written and %s deleted documents were left behind%n",
                     Text.count(difference.written()), Text.count(difference.deleted()));
         } finally {
-            if (restores) leader.client().callPatiently(Request.of("DELETE", "/" + base, ""));
+            if (restores) delete(leader, base);
         }
         exportFile.finish();
+    }
+
+    private static ShardDifference.Side sideOf(Connection cluster, String name)
+            throws IOException, InterruptedException {
+        int level = cluster.call("GET", "/_cluster/feature_level").path("level").asInt();
+        return new ShardDifference.Side(
+                cluster, name, SourceIndices.read(cluster, name, true), level >= Formats.LINEAGE_LEVEL);
+    }
+
+    private static void delete(Connection cluster, String name) throws InterruptedException {
+        cluster.client().callPatiently(Request.of("DELETE", "/" + Connection.segment(name), ""));
     }
 
     /** It shares the index's files, so it takes little time or room. */
@@ -149,8 +175,12 @@ public final class LeftBehindCommand implements Callable<Integer> {
         body.putArray("ignore_index_settings")
                 .add("auto_expand_replicas")
                 .add("history.*")
+                .add("snapshot.*")
+                .add("max_result_window")
                 .add("blocks.*");
+        delete(leader, as);
         leader.call("POST", pathOf(snapshot) + "/_restore", body.toString());
+        if (isClosed(leader, as)) leader.call("POST", "/" + Connection.segment(as) + "/_open");
     }
 
     private static String pathOf(String snapshot) {
@@ -162,9 +192,16 @@ public final class LeftBehindCommand implements Callable<Integer> {
     }
 
     private static String uuidOf(Connection cluster, String name) throws IOException, InterruptedException {
+        return settingsOf(cluster, name).path("uuid").asText();
+    }
+
+    private static boolean isClosed(Connection cluster, String name) throws IOException, InterruptedException {
+        return settingsOf(cluster, name).has("verified_before_close");
+    }
+
+    private static JsonNode settingsOf(Connection cluster, String name) throws IOException, InterruptedException {
         return cluster.call("GET", "/" + Connection.segment(name) + "/_settings")
                 .path(name)
-                .at("/settings/index/uuid")
-                .asText();
+                .at("/settings/index");
     }
 }

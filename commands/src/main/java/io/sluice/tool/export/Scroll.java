@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Every document of an index as of one instant, page by page. It ends with an exception unless it has given them all. */
 final class Scroll implements AutoCloseable {
+    /** A fenced index answers only a search with this parameter. */
+    static final String ANY_AGE = "max_staleness=20000d";
+
     private static final String KEEP_ALIVE = "10m";
     private static final int MAX_REFUSALS = 120;
 
@@ -36,11 +39,11 @@ final class Scroll implements AutoCloseable {
     private long given;
 
     /** Primaries answer, since a replica can lack what a refresh has just covered. */
-    Scroll(Client client, String index, int pageSize, SourceIndices indices) {
+    Scroll(Client client, String index, int pageSize, SourceIndices indices, boolean atAnyAge) {
         this(
                 client,
                 index,
-                "preference=_primary",
+                "preference=_primary" + (atAnyAge ? "&" + ANY_AGE : ""),
                 Json.object().put("size", pageSize).put("version", true),
                 indices);
     }

@@ -1,6 +1,7 @@
 package io.sluice.tool.export;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.catalog.Region;
 import io.sluice.client.Reply;
 import io.sluice.client.Request;
 import io.sluice.json.Json;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +80,31 @@ final class SourceIndices {
                 && definitions
                         .valueStream()
                         .anyMatch(index -> index.path("mappings").has("_source"));
+    }
+
+    /** The most hits that a page of all these indices may have. */
+    int largestPage() {
+        return definitions
+                .valueStream()
+                .mapToInt(index -> index.at("/settings/index/max_result_window").asInt(Integer.MAX_VALUE))
+                .min()
+                .orElse(Integer.MAX_VALUE);
+    }
+
+    /** Whether all of them are cut off from a leader in another region for good, and so refuse a search that wants them fresh. */
+    boolean areAllThereIs(Connection connection) throws IOException, InterruptedException {
+        if (!isSluice || definitions.isEmpty()) return false;
+        for (Map.Entry<String, JsonNode> index : definitions.properties()) {
+            Reply reply = connection
+                    .client()
+                    .callPatiently(
+                            Request.get("/_plugins/_replication/" + Connection.segment(index.getKey()) + "/_status"));
+            JsonNode status = reply.ok() ? reply.json() : Json.object();
+            if (!Set.of("FENCED", "PAUSED").contains(status.path("status").asText())) return false;
+            if (status.path("reason").asText().equals(Region.BY_OPERATOR))
+                throw new IOException("[" + index.getKey() + "] is paused, and may lack writes. Resume it first");
+        }
+        return true;
     }
 
     /** A default search pipeline can drop hits and rewrite their sources, so the scroll must turn it off. */

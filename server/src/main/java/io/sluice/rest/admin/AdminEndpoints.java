@@ -35,6 +35,7 @@ import io.sluice.rest.admin.indices.AnalyzeEndpoint;
 import io.sluice.rest.admin.indices.ForceMergeEndpoint;
 import io.sluice.rest.admin.indices.HistoryEndpoints;
 import io.sluice.rest.admin.indices.IndexEndpoints;
+import io.sluice.rest.admin.indices.LeftBehindEndpoint;
 import io.sluice.rest.admin.indices.OpenCloseEndpoints;
 import io.sluice.rest.admin.indices.PipelineEndpoints;
 import io.sluice.rest.admin.indices.RankingEndpoints;
@@ -122,6 +123,7 @@ public final class AdminEndpoints {
                                         resolver,
                                         new BranchJobs(snapshots.branches(), resolver, editor, lifecycle, health, jobs))
                                 .routes(),
+                        new LeftBehindEndpoint(resolver, writes).routes(),
                         new StatsEndpoint(resolver, health, reports, writes).routes(),
                         new ForceMergeEndpoint(resolver, writes, health).routes(),
                         new OpenCloseEndpoints(editor, health).routes(),

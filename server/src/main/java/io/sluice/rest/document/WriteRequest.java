@@ -184,6 +184,8 @@ final class WriteRequest extends DocumentRequest {
     private WriteCondition condition() {
         boolean external = !versionType.equals("internal");
         boolean compare = ifSeqNo != null || ifPrimaryTerm != null;
+        if (untouchedSince != null && version != null && verb != Verb.UPDATE && !external && !compare)
+            return leftBehind(untouchedSince, version);
         if (verb == Verb.CREATE) {
             if (external)
                 throw SluiceException.invalid("create operations only support internal versioning. use index instead");
@@ -193,7 +195,8 @@ final class WriteRequest extends DocumentRequest {
                 throw SluiceException.invalid("create operations do not support compare and set. use index instead");
             return untouchedSince == null ? WriteCondition.ABSENT : untouchedSince(untouchedSince);
         }
-        if (untouchedSince != null) throw SluiceException.invalid("only create operations support " + UNTOUCHED);
+        if (untouchedSince != null)
+            throw SluiceException.invalid(UNTOUCHED + " is for a create, or an index or delete with only a [version]");
         if (external ? verb == Verb.UPDATE : version != null) {
             throw SluiceException.invalid(
                     "internal versioning can not be used for optimistic concurrency control. Please use `if_seq_no` and `if_primary_term` instead");
@@ -219,6 +222,12 @@ final class WriteRequest extends DocumentRequest {
         Formats.requireLevel(Formats.TAGGED_LEVEL, UNTOUCHED);
         if (id == null || term <= 0) throw SluiceException.invalid(UNTOUCHED + " needs an id, and a term above 0");
         return WriteCondition.untouchedSince(term);
+    }
+
+    private WriteCondition leftBehind(long term, long given) {
+        Formats.requireLevel(Formats.LINEAGE_LEVEL, UNTOUCHED + " with a version");
+        if (given < 0) throw SluiceException.invalid("illegal version value [" + given + "]");
+        return WriteCondition.untouchedSince(untouchedSince(term).term(), given);
     }
 
     private WriteCondition compareAndSet() {
@@ -268,7 +277,8 @@ final class WriteRequest extends DocumentRequest {
 
     /** Whether a conflict tells its client only that the index has this version or a later one. */
     boolean isVersioned() {
-        return condition.kind() == WriteCondition.Kind.EXTERNAL || condition.kind() == WriteCondition.Kind.EXTERNAL_GTE;
+        return condition.kind() == WriteCondition.Kind.EXTERNAL
+                || (condition.kind() == WriteCondition.Kind.EXTERNAL_GTE && !condition.isUntouchedSince());
     }
 
     /** A delete does so only to leave the marker of an external version. */

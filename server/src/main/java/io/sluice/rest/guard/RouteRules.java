@@ -85,7 +85,7 @@ public final class RouteRules {
                 synonyms.put_synonym synonyms.delete_synonym synonyms.put_synonym_rule synonyms.delete_synonym_rule
                 security.put_role security.get_role security.delete_role security.get_routes
                 replication.start replication.pause replication.resume replication.promote
-                replication.add_rule replication.remove_rule""");
+                replication.add_rule replication.remove_rule replication.deletes""");
     }
 
     private RouteRules() {}

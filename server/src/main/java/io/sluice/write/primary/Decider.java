@@ -109,15 +109,39 @@ record Decider(
     private Decision index(Operation operation, byte[] source, @Nullable LatestDocument held) {
         Document current = documentOf(held);
         WriteCondition condition = operation.condition();
-        if (condition.isUntouchedSince() && condition.term() != remembersDeletesFrom)
-            throw WriteCondition.conflict(
-                    operation.id(),
-                    "the index no longer knows what was deleted since term [" + condition.term()
-                            + "]. It does from a forced promotion until that one's snapshot is deleted");
+        requireDecidable(operation, current);
         if (!condition.allows(current)) return new Decision.Answer(condition.conflictWith(current));
         byte[] old =
                 current == null || !Objects.equals(current.routing(), operation.routing()) ? null : current.source();
         return put(operation, operation.routing(), source, held, old == null ? null : editsOfResent(old, source));
+    }
+
+    private void requireDecidable(Operation operation, @Nullable Document current) {
+        WriteCondition condition = operation.condition();
+        if (condition.isUntouchedSince() && condition.term() != remembersDeletesFrom && !exists(current))
+            throw WriteCondition.conflict(
+                    operation.id(),
+                    "the index no longer knows what was deleted since term [" + condition.term()
+                            + "]. It does from a forced promotion until that one's snapshot is deleted");
+    }
+
+    /**
+     * For an update that changes nothing. A write that another region has left behind must not undo what it has confirmed, so a document from
+     * before the promotion is written once more. It keeps its version, which a feed's next one may exceed by just 1.
+     */
+    private Decision unchanged(
+            Operation operation, @Nullable LatestDocument held, Document current, boolean returnSource) {
+        byte[] source = Objects.requireNonNull(current.source());
+        if (current.revision().term() >= remembersDeletesFrom)
+            return new Decision.Answer(
+                    new Outcome.Written(Result.NOOP, current.revision(), returnSource ? source : null));
+        WriteCondition sameVersion = WriteCondition.copied(current.revision().version());
+        return put(
+                new Operation(operation.id(), operation.routing(), sameVersion, operation.action()),
+                current.routing(),
+                source,
+                held,
+                mayAmend ? List.of() : null);
     }
 
     /** Many feeds send a whole listing again for a new price. The old source is empty if it was not read. */
@@ -148,10 +172,8 @@ record Decider(
         Map<String, RawJson> members = RawJson.ofValid(old).members();
         Map<String, RawJson> merged = new LinkedHashMap<>(members);
         PartialUpdate.Change change = PartialUpdate.mergeInto(merged, RawJson.ofValid(update.changes()));
-        if (change != PartialUpdate.Change.MEANING && update.detectNoop()) {
-            return new Decision.Answer(
-                    new Outcome.Written(Result.NOOP, current.revision(), update.returnSource() ? old : null));
-        }
+        if (change != PartialUpdate.Change.MEANING && update.detectNoop())
+            return unchanged(operation, held, current, update.returnSource());
         return put(
                 operation,
                 current.routing(),
@@ -188,14 +210,13 @@ record Decider(
                         held,
                         mayAmend ? SourceEdits.between(rewrite.before(), rewrite.after(), schema, true) : null);
             case "delete" -> delete(operation.condition(), current);
-            default ->
-                new Decision.Answer(
-                        new Outcome.Written(Result.NOOP, current.revision(), scripted.returnSource() ? old : null));
+            default -> unchanged(operation, held, current, scripted.returnSource());
         };
     }
 
     private Decision delete(Operation operation, @Nullable Document current) {
         WriteCondition condition = operation.condition();
+        requireDecidable(operation, current);
         if (condition.kind() == WriteCondition.Kind.OWN_SHARD
                 && current != null
                 && lineage.keptApart(operation, current))

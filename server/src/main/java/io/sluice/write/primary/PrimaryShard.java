@@ -278,6 +278,7 @@ final class PrimaryShard implements Primary {
         LastCopies lastSwitch = host.lastSwitch().apply(catalog);
         SluiceException forbidden = request.addressing().refusalSince(lastSwitch.catalogVersion(), catalog);
         if (forbidden == null) forbidden = request.addressing().refusalBy(catalog, index.uuid());
+        if (forbidden == null && index.region() != null) forbidden = refusalOfLeftBehind(request, index, catalog);
         if (forbidden != null && !knowsAsMuch) return new Turn.NeedsMapping(Map.of());
         if (forbidden != null && request.step() != null && !request.operations().isEmpty())
             return new Turn.Answered(after(link.confirm(), List.of(new Outcome.Failed(forbidden))));
@@ -312,6 +313,18 @@ final class PrimaryShard implements Primary {
             writer.failIfDamaged(e);
             throw e;
         }
+    }
+
+    /** They would meet their conditions in an index that has stood still since, and nobody would see them. */
+    private static @Nullable SluiceException refusalOfLeftBehind(
+            ShardRequest.Writes request, IndexMetadata index, Catalog catalog) {
+        if (request.operations().stream().noneMatch(write -> write.condition().isUntouchedSince())) return null;
+        IndexMetadata next = Region.replacementOf(index, catalog);
+        return next == null
+                ? null
+                : SluiceException.illegalArgument(
+                        "[" + next.name() + "] has taken the place of [" + index.name()
+                                + "] since its promotion, and cannot tell which of the writes that were left behind are outdated");
     }
 
     /** The router sends again the operations that the reply has no outcome for. */
@@ -498,7 +511,7 @@ final class PrimaryShard implements Primary {
 
     private static boolean needsEveryMarker(Catalog catalog, String uuid) {
         IndexMetadata index = catalog.byUuid(uuid);
-        return catalog.rebuildFrom(uuid) != null || (index != null && Region.remembersDeletesFrom(index, catalog) > 0);
+        return catalog.rebuildFrom(uuid) != null || (index != null && Region.needsEveryDelete(index, catalog));
     }
 
     /** The reply, once the proof is there. */

@@ -3,6 +3,7 @@ package io.sluice.write.primary;
 import io.sluice.index.ShardView;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.write.Document;
+import io.sluice.write.LeftBehindDelete;
 import io.sluice.write.MarkerKey;
 import io.sluice.write.MarkerScope;
 import io.sluice.write.Operation;
@@ -40,6 +41,7 @@ final class Reads {
             }
             Document found;
             if (ReplacedOriginal.isAskedBy(operation)) found = findReplaced(operation, markers);
+            else if (LeftBehindDelete.isAskedBy(operation)) found = findDelete(operation, markers);
             else if (!needsCheckpoint(operation)) found = documents.find(operation.id(), true);
             else if (published != null) found = findPublished(published, operation.id());
             else return null;
@@ -61,6 +63,11 @@ final class Reads {
         return marker != null && marker.seqNo() > get.condition().value()
                 ? new Document(get.id(), marker, null, new byte[0])
                 : null;
+    }
+
+    private static @Nullable Document findDelete(Operation get, DeleteMarkers markers) throws IOException {
+        Revision marker = markers.findHeld(get.key());
+        return marker == null ? null : new Document(get.id(), marker, null, new byte[0]);
     }
 
     static @Nullable Document findPublished(ShardView view, String id) throws IOException {

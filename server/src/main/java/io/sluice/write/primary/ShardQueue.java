@@ -6,6 +6,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.InFlight;
+import io.sluice.write.LeftBehindDelete;
 import io.sluice.write.Operation;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
@@ -133,7 +134,8 @@ final class ShardQueue {
             CompletableFuture<Void> switched = primary.hold().endUnder(catalog);
             if (switched != null) return switched.thenCompose(_ -> read(envelope, reads, memory));
             SluiceException moved = reads.addressing().readRefusalBy(catalog, mappings.indexUuid());
-            if (moved == null) return primary.requests().read(reads.operations(), memory);
+            if (moved == null || reads.operations().stream().allMatch(LeftBehindDelete::isAskedBy))
+                return primary.requests().read(reads.operations(), memory);
             return CompletableFuture.completedFuture(ShardReply.Done.refusing(reads.operations(), moved));
         });
     }

@@ -198,11 +198,14 @@ public final class IndexEndpoints {
                 .with("uuid", index.uuid())
                 .with("provided_name", index.name())
                 .with("creation_date", String.valueOf(index.createdMillis()));
-        Rebuild rebuild = catalog.rebuildInto(index.uuid());
-        if (rebuild != null)
+        if (Rebuild.isFilling(index, catalog)) {
+            String source = Rebuild.sourceFilling(index, catalog);
             settings = settings.with(
                     CopiedSettings.REBUILD_SOURCE,
-                    Objects.requireNonNull(catalog.byUuid(rebuild.source())).name());
+                    source == null
+                            ? "an index that this region does not follow"
+                            : Objects.requireNonNull(catalog.byUuid(source)).name());
+        }
         ObjectNode json = Json.object().set("settings", settings.filter(wanted).toJson(flat));
         if (request.flag("include_defaults", false))
             json.set("defaults", settings.defaults().filter(wanted).toJson(flat));

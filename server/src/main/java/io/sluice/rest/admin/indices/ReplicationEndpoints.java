@@ -3,6 +3,7 @@ package io.sluice.rest.admin.indices;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Region;
@@ -167,14 +168,18 @@ public record ReplicationEndpoints(
         String name = request.required("index");
         // The other region fences an index without telling any node here.
         return (resolver.isImported(name) ? resolver.lookUp(catalog -> catalog) : resolver.latest())
-                .thenApply(catalog -> IndexResolver.single(
-                                catalog, name, request.user().scope())
-                        .index())
-                .thenCompose(index -> {
-                    if (!index.isImported())
-                        return CompletableFuture.completedFuture(RestResponse.ok(describe(index, List.of())));
-                    return regions.positionsOf(List.of(index))
-                            .thenApply(shards -> RestResponse.ok(describe(index, shards)));
+                .thenCompose(catalog -> {
+                    Scope scope = request.user().scope();
+                    IndexMetadata index =
+                            IndexResolver.single(catalog, name, scope).index();
+                    if (index.isImported())
+                        return regions.positionsOf(List.of(index))
+                                .thenApply(shards -> RestResponse.ok(describe(index, shards)));
+                    ObjectNode answer = describe(index, List.of());
+                    IndexMetadata next = answer.has("promotion") ? Region.replacementOf(index, catalog) : null;
+                    if (next != null && scope.covers(next.name()))
+                        answer.withObjectProperty("promotion").put("replaced_by", next.name());
+                    return CompletableFuture.completedFuture(RestResponse.ok(answer));
                 });
     }
 
