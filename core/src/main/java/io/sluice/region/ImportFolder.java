@@ -4,6 +4,7 @@ import io.sluice.id.CheckpointId;
 import io.sluice.runtime.Fibers;
 import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
+import io.sluice.shard.NoRoomException;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.ShardStorage;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +35,15 @@ final class ImportFolder implements ShardStorage {
     private final ShardStorage own;
     private final PrimaryLink link;
     private final Listener listener;
+    private final LongSupplier importedBytes;
     private final Map<String, Runnable> held = new HashMap<>();
 
     /** By the name of the first file. */
     private final Map<String, Merge> merges = new ConcurrentSkipListMap<>();
 
-    ImportFolder(Fibers fibers, ShardStorage own, PrimaryLink link, Listener listener) {
+    /** @param importedBytes the size of what this region has of the shard */
+    ImportFolder(Fibers fibers, ShardStorage own, PrimaryLink link, Listener listener, LongSupplier importedBytes) {
+        this.importedBytes = importedBytes;
         this.fibers = fibers;
         this.own = own;
         this.link = link;
@@ -100,6 +105,23 @@ final class ImportFolder implements ShardStorage {
     @Override
     public long bytesChecked() {
         return own.bytesChecked();
+    }
+
+    /**
+     * The leader knows nothing of this disk. It keeps its room for rewriting, or it could not follow a leader that shrinks. It may take
+     * half of the floor, so that it can follow one that has filled a disk of the same size.
+     */
+    static void requireRoomToGrow(ShardStorage own, long bytes) throws NoRoomException {
+        Long spare = own.spareDiskBytes();
+        if (bytes > 0 && spare != null && bytes > spare + own.diskFloorBytes() / 2)
+            throw new NoRoomException(
+                    "no room to follow the leader: it needs %,d bytes of disk, and %,d are free beyond the reserve"
+                            .formatted(bytes, Math.max(0, spare)));
+    }
+
+    @Override
+    public void requireRoomToGrowTo(long bytes) throws IOException {
+        requireRoomToGrow(own, bytes - importedBytes.getAsLong());
     }
 
     @Override

@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -135,7 +136,12 @@ final class Importer implements Primary {
     }
 
     ShardStorage openFolder() {
-        ImportFolder opened = new ImportFolder(node.fibers(), storage, link, this::onCheckpoint);
+        ImportFolder opened = new ImportFolder(
+                node.fibers(),
+                storage,
+                link,
+                this::onCheckpoint,
+                () -> IndexFile.totalLength(offered.commitPoint().files()));
         folder = opened;
         return opened;
     }
@@ -216,15 +222,18 @@ final class Importer implements Primary {
         String name = term + "-" + tailFiles++ + ".tail";
         Runnable release = node.fibers().call(() -> storage.hold(List.of(name)));
         try {
-            if (!records.isEmpty()) {
+            List<LogSlot.Item> items = records.stream()
+                    .map(record -> new LogSlot.Item(shard, term, record))
+                    .toList();
+            Optional<IndexFile> file =
+                    items.isEmpty() ? Optional.empty() : node.fibers().call(() -> Tail.write(name, items, storage));
+            if (file.isEmpty() && origin.equals(old.origin())) return;
+            if (file.isPresent()) {
                 lastRecord += records.size();
                 lastSeqNo = Math.max(lastSeqNo, node.fibers().call(() -> lastSeqNoIn(records)));
-                List<LogSlot.Item> items = records.stream()
-                        .map(record -> new LogSlot.Item(shard, term, record))
-                        .toList();
-                parts.add(
-                        new Imported.TailFile(node.fibers().call(() -> Tail.write(name, items, storage)), lastRecord));
+                parts.add(new Imported.TailFile(file.get(), lastRecord));
             }
+
             long completeAt = completeAtMillis(origin, lastSeqNo, old.completeAtMillis());
             publish(content.with(new Imported(
                     old.era(), origin, List.copyOf(parts), lastRecord, lastSeqNo, completeAt, false, author)));

@@ -6,6 +6,7 @@ import io.sluice.catalog.RecordStart;
 import io.sluice.format.LogSlot;
 import io.sluice.shard.Imported;
 import io.sluice.shard.IndexFile;
+import io.sluice.shard.NoRoomException;
 import io.sluice.shard.Primary;
 import io.sluice.shard.ShardStorage;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -37,15 +39,21 @@ public final class Tail {
         }
     }
 
-    /** Puts the records on the disk as a file, which the caller holds already. It blocks. */
-    static IndexFile write(String name, List<LogSlot.Item> records, ShardStorage storage) throws IOException {
+    /** Puts the records on the disk as a file, which the caller holds already. With no room they go on waiting. It blocks. */
+    static Optional<IndexFile> write(String name, List<LogSlot.Item> records, ShardStorage storage) throws IOException {
         byte[] bytes = new LogSlot(false, records).encode();
         IndexFile file = new IndexFile(name, bytes.length, Crc32c.of(bytes));
-        try (ShardStorage.Download download = storage.download(file, 1)) {
-            for (ShardStorage.Stripe only : download.stripes()) only.append(bytes, 0, bytes.length);
-            download.finish();
+        try {
+            ImportFolder.requireRoomToGrow(storage, bytes.length);
+            try (ShardStorage.Download download = storage.download(file, 1)) {
+                for (ShardStorage.Stripe only : download.stripes()) only.append(bytes, 0, bytes.length);
+                download.finish();
+            }
+
+        } catch (NoRoomException _) {
+            return Optional.empty();
         }
-        return file;
+        return Optional.of(file);
     }
 
     void add(long term, long slot, List<byte[]> records) {

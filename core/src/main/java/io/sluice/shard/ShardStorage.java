@@ -100,6 +100,13 @@ public interface ShardStorage {
      */
     default void reserveLoad(List<IndexFile> missing, boolean forPrimary) throws IOException {}
 
+    /**
+     * Comes before each load, with the size of the whole checkpoint. A replica's primary has judged its growth already. It does not block.
+     *
+     * @throws NoRoomException if the shard would grow into the disk's reserve
+     */
+    default void requireRoomToGrowTo(long bytes) throws IOException {}
+
     /** That of this node. It does not block. */
     default Crowding crowding() {
         return Crowding.NONE;

@@ -15,6 +15,7 @@ import io.sluice.runtime.Trace;
 import io.sluice.shard.Imported;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -138,6 +139,11 @@ final class CheckpointLoader {
     }
 
     void load(Manifest manifest, boolean urgent, BooleanSupplier wanted) {
+        try {
+            storage.requireRoomToGrowTo(manifest.sizeBytes());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         loading = manifest.id();
         backfill.onLoading(manifest);
         // What an earlier process or a failed load left may be just what keeps this checkpoint from fitting the disk.
