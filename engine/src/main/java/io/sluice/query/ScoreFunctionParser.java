@@ -101,7 +101,7 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope, NestedQueri
             nearness = new DistanceDecay(places, Curve.PIVOT, GeoPoint.parse(origin), 0, scale, 0.5);
         } else if (field instanceof MappedDate dates) {
             scale = (double) TimeValues.parse("pivot", pivot.asText()).toMillis();
-            long instant = origin.isNumber() ? origin.asLong() : dates.lastInstantOf(origin.asText(), scope::now);
+            long instant = dates.instantOf(origin, scope::now);
             nearness = new ScoreFunction.Decay(numeric(name), Curve.PIVOT, (double) instant, 0, scale, 0.5);
         } else {
             throw QueryScope.failure("[distance_feature] needs a date or a geo_point, and not " + field);

@@ -83,7 +83,7 @@ record TermQueries(QueryScope scope) {
         return on(
                 name,
                 field -> ignoreCase
-                        ? Patterns.wildcard(field, Patterns.escape(value) + "*", null, true)
+                        ? Patterns.prefixIgnoringCase(field, value)
                         : Patterns.prefix(field, value));
     }
 

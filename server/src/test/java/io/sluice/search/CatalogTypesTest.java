@@ -1,5 +1,6 @@
 package io.sluice.search;
 
+import java.util.stream.Stream;
 import static io.sluice.search.SearchRig.assertFails;
 import static io.sluice.search.SearchRig.ids;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,7 +41,8 @@ final class CatalogTypesTest {
               "title": {"type": "text", "fields": {"typed": {"type": "search_as_you_type"}, "plain": {"type": "match_only_text"},
                 "words": {"type": "token_count", "analyzer": "stop", "enable_position_increments": false, "null_value": 7}}},
               "body": {"type": "text"}, "more": {"type": "text"}, "tags": {"type": "keyword"}, "needed": {"type": "integer"},
-              "listed": {"type": "date"}, "place": {"type": "geo_point"}, "area": {"type": "geo_shape"},
+              "listed": {"type": "date"}, "added": {"type": "date", "format": "epoch_second"},
+              "place": {"type": "geo_point"}, "area": {"type": "geo_shape"},
               "sizes": {"type": "integer_range"}, "open": {"type": "date_range", "format": "yyyy-MM-dd"}, "net": {"type": "ip_range"},
               "offers": {"type": "nested", "include_in_parent": true, "properties": {"days": {"type": "double_range"}}}}}""";
 
@@ -200,6 +202,10 @@ final class CatalogTypesTest {
             {'geo_shape': {'area': {'shape': {'type': 'circle', 'coordinates': [5, 5], 'radius': '200km'}}}} | 0
             {'match_phrase_prefix': {'title.typed': {'query': 'desk l', 'max_expansions': 1}}} | 0
             {'query_string': {'query': '2026-03-02', 'fields': ['op*']}}                   | 0
+            {'range': {'open': {'gte': '2026-03-01', 'lte': '2026-03-09', 'relation': 'contains'}}} | 0
+            {'range': {'open': {'gte': '2026-03-01', 'lte': '2026-03-09', 'relation': 'within'}}}   | 0
+            {'prefix': {'title.typed': {'value': 'Oak DE', 'case_insensitive': true}}}     | 0
+            {'prefix': {'title.typed._2gram': {'value': 'The Lamp d', 'case_insensitive': true}}} | 1
             {'query_string': {'query': 'oak'}}                                             | 0
             """)
     void eachTypeFindsWhatItsValuesSay(String query, @Nullable String expected) throws IOException {
@@ -226,6 +232,34 @@ final class CatalogTypesTest {
         assertThatThrownBy(() -> DocumentParser.parse(rig.schema, "1", Json.toBytes(SearchRig.json(source))))
                 .isInstanceOf(SluiceException.class)
                 .hasMessageContaining(words);
+    }
+
+    @Test
+    void aRangeThatBeginsAfterADayLacksAllOfIt() throws IOException {
+        rig.load("{'open': {'gt': '2026-03-01', 'lt': '2026-03-03'}}");
+        assertThat(Stream.of(1, 2, 3).filter(day -> !found("{'term': {'open': '2026-03-0" + day + "'}}").isEmpty()))
+                .containsExactly(2);
+    }
+
+    @Test
+    void aRangeObeysItsIndexsCoerce() {
+        Schema strict = Schema.ofNew(
+                (ObjectNode) SearchRig.json("{'corrected': '0.6', 'mapping': {'coerce': 'false'}}"),
+                (ObjectNode) SearchRig.json("{'properties': {'ages': {'type': 'integer_range'}}}"));
+        assertThatThrownBy(() -> DocumentParser.parse(strict, "1", Json.toBytes(SearchRig.json("{'ages': {'gte': 2.9}}"))))
+                .hasMessageContaining("ages");
+    }
+
+    @ParameterizedTest
+    @CsvSource(quoteCharacter = '`', value = {"listed, '2026-08-14'", "listed, '2026-08-14T17:00||/d'", "listed, 1786665600000", "added, 1786665600"})
+    void theNearestDateIsTheOriginItself(String field, String origin) throws IOException {
+        rig.load(
+                "{'listed': '2026-08-13', 'added': 1786579200}",
+                "{'listed': '2026-08-14', 'added': 1786665600}",
+                "{'listed': '2026-08-15', 'added': 1786752000}");
+        JsonNode best = search("{'distance_feature': {'field': '%s', 'origin': %s, 'pivot': '1d'}}".formatted(field, origin)).at("/hits/hits/0");
+        assertThat(best.get("_id").asText()).isEqualTo("1");
+        assertThat(best.get("_score").asDouble()).isOne();
     }
 
     @Test

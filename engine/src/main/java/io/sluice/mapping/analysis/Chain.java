@@ -113,6 +113,10 @@ record Chain(
         return without(filter -> filter.kind() == Kind.SYNONYMS);
     }
 
+    Chain withoutDecompounding() {
+        return without(filter -> filter.traits().contains(Trait.DECOMPOUNDS));
+    }
+
     Chain withoutJoining() {
         return without(filter ->
                 filter.traits().contains(Trait.JOINS_WORDS) || filter.traits().contains(Trait.JOINS_CJK));

@@ -78,7 +78,8 @@ final class DictionarySteps {
                                 if (termAtt.length() <= LONGEST_COMPOUND) super.decompose();
                             }
                         })
-                .with(Trait.MULTIPLIES);
+                .with(Trait.MULTIPLIES)
+                .with(Trait.DECOMPOUNDS);
     }
 
     /** As in OpenSearch, only the language's own steps know the name of its list. */

@@ -16,9 +16,11 @@ public enum Edition {
     /** A lenient list of synonyms leaves out an entry that an earlier list gives several forms, as in OpenSearch. */
     SINCE_0_4("0.4"),
     /** Every document lists the fields whose values made no Lucene field, so {@code exists} need not read its source. */
-    SINCE_0_6("0.6");
+    SINCE_0_6("0.6"),
+    /** Synonym rules in the settings are read as those of a set are: past a byte order mark, and with their compounds whole. */
+    SINCE_0_7("0.7");
 
-    public static final Edition NEWEST = SINCE_0_6;
+    public static final Edition NEWEST = SINCE_0_7;
 
     /** An index gets this setting when it is created, and users neither see nor set it. */
     public static final String SETTING = "corrected";
@@ -38,6 +40,7 @@ public enum Edition {
     /** For an empty index that must analyze texts as this edition does. Below feature level 3, an older node may index its documents. */
     public Edition forNewIndex() {
         if (!includes(SINCE_0_4)) return this;
+        if (Formats.atLevel(Formats.LINEAGE_LEVEL)) return SINCE_0_7;
         return Formats.atLevel(3) ? SINCE_0_6 : SINCE_0_4;
     }
 

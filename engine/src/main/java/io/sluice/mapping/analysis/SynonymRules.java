@@ -87,7 +87,9 @@ final class SynonymRules extends SolrSynonymParser {
             boolean ofSet,
             LongConsumer claim) {
         boolean corrected = edition.includes(Edition.SINCE_0_3);
-        Chain steps = before.forSynonymRules(corrected);
+        // A set indexes nothing, so no document depends on how an earlier release has read it.
+        boolean asMeant = ofSet || edition.includes(Edition.SINCE_0_7);
+        Chain steps = (asMeant ? before.withoutDecompounding() : before).forSynonymRules(corrected);
         // An entry that OpenSearch leaves out would take words from the entries that it applies, and lose their hits.
         Chain others = lenient && edition.includes(Edition.SINCE_0_4) ? steps : steps.withoutSynonyms();
         try (Analyzer analyzer = analyzerOf(steps);
@@ -99,7 +101,7 @@ final class SynonymRules extends SolrSynonymParser {
             Iterator<String> next = lines.iterator();
             for (int from = 1; next.hasNext() && (ofSet || first == null); from += LINES_AT_ONCE) {
                 List<String> some = new ArrayList<>(LINES_AT_ONCE);
-                while (some.size() < LINES_AT_ONCE && next.hasNext()) some.add(next.next());
+                while (some.size() < LINES_AT_ONCE && next.hasNext()) some.add(asMeant ? SynonymSet.asMeant(next.next()) : next.next());
                 String text = String.join("\n", some);
                 hasCjk = hasCjk || text.codePoints().anyMatch(SpelledForms::isCjk);
                 if (rules.faultIn(text) == null) continue;

@@ -20,6 +20,7 @@ public record SynonymSet(List<Rule> rules) {
     private static final int MAX_PAIRS = 5_000_000;
 
     private static final int SHOWN_LENGTH = 200;
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
 
     public record Rule(String id, String synonyms) {}
 
@@ -51,9 +52,15 @@ public record SynonymSet(List<Rule> rules) {
         if (rules > MAX_RULES) throw SluiceException.illegalArgument("a synonyms set may have " + MAX_RULES + " rules");
     }
 
+    /** Without the byte order mark that begins a file, or the indent of a comment. Lucene's parser would take either for a word. */
+    static String asMeant(String line) {
+        String text = line.startsWith(BYTE_ORDER_MARK) ? line.substring(1) : line;
+        return text.stripLeading().startsWith("# ") ? text.stripLeading() : text;
+    }
+
     /** It is stricter than Lucene's parser, which takes {@code a =>} for a rule that does nothing. */
     private long pairsIn(int line) {
-        String text = rules.get(line - 1).synonyms;
+        String text = asMeant(rules.get(line - 1).synonyms);
         if (text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0) throw refusal(line, "has a line break");
         if (text.startsWith("#")) return 0;
         long inputs = 0;

@@ -18,6 +18,8 @@ public enum Trait {
     KEEPS_GRAPH,
     /** It can make paths of different lengths through a text. */
     BRANCHES,
+    /** It puts a compound's parts beside it. */
+    DECOMPOUNDS,
     /** It has {@code word_delimiter_graph}. */
     SPLITS,
     /** It {@link #SPLITS} words ahead of {@code synonym_graph}, which cannot read their parts without a {@link WholeGraph}. */

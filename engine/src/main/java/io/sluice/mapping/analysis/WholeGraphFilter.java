@@ -1,5 +1,6 @@
 package io.sluice.mapping.analysis;
 
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import io.sluice.mapping.analysis.SynonymPaths.Token;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,9 +21,12 @@ abstract class WholeGraphFilter extends TokenFilter {
     final PositionLengthAttribute length = addAttribute(PositionLengthAttribute.class);
     final TypeAttribute type = addAttribute(TypeAttribute.class);
     private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
+    private final OffsetAttribute offsets = addAttribute(OffsetAttribute.class);
     private final TokenStream source;
     private @Nullable Iterator<Token> output;
     private int node;
+    private int furthestStart;
+    private int furthestEnd;
 
     /** @param usual what it yields unless a whole graph is wanted. It must read from {@code source} */
     WholeGraphFilter(TokenStream source, TokenStream usual) {
@@ -39,15 +43,21 @@ abstract class WholeGraphFilter extends TokenFilter {
         if (output == null) {
             output = rewrite(read(source)).iterator();
             node = -1;
+            furthestStart = 0;
+            furthestEnd = 0;
         }
         if (!output.hasNext()) return false;
         Token token = output.next();
         clearAttributes();
         if (token.state() != null) {
             restoreState(token.state());
+            furthestStart = Math.max(furthestStart, offsets.startOffset());
+            furthestEnd = Math.max(furthestEnd, offsets.endOffset());
         } else {
             term.append(token.word());
             type.setType(SynonymGraphFilter.TYPE_SYNONYM);
+            // A later step may join it to the words before it, and must not find it to end before they begin.
+            offsets.setOffset(furthestStart, furthestEnd);
         }
         increment.setPositionIncrement(token.from() - node);
         length.setPositionLength(token.to() - token.from());

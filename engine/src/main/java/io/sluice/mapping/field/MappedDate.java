@@ -61,9 +61,16 @@ public final class MappedDate extends MappedNumber {
                 to == null || bounds.includeTo());
     }
 
-    /** For a date without a time, or one that is rounded, the end of that span. */
-    public long lastInstantOf(String text, LongSupplier nowMillis) {
-        return dates(null, null).evaluate(text, true, nowMillis);
+    /** For a document's date without a time, or without milliseconds, the end of that span. */
+    long lastInstantOf(String text) {
+        return format.parse(text, ZoneOffset.UTC, true);
+    }
+
+    /** A query's instant, read as a document's is. A number that the format cannot read is in epoch milliseconds. */
+    public long instantOf(JsonNode value, LongSupplier nowMillis) {
+        if (!value.isNumber()) return format(null, null).docValue(value, nowMillis);
+        return format.tryParse(value.decimalValue().stripTrailingZeros().toPlainString(), ZoneOffset.UTC, false)
+                .orElse(value.longValue());
     }
 
     @Override

@@ -67,6 +67,16 @@ public final class Patterns {
         };
     }
 
+    /** As {@link #prefix}, it goes to the subfield of prefixes if there is one, since only that has those of several words. */
+    public static Query prefixIgnoringCase(MappedField field, String prefix) {
+        Query ofWords = wildcard(field, escape(prefix) + "*", null, true);
+        if (!(field instanceof MappedText words && words.indexed())) return ofWords;
+        Term indexed = words.prefixTerm(prefix);
+        if (indexed == null || !prefix.contains(" ")) return ofWords;
+        Term pattern = new Term(indexed.field(), escape(prefix));
+        return matching(pattern, automatonOf(pattern, true), words);
+    }
+
     /** The analyzer is as for a prefix. */
     public static Query wildcard(MappedField field, String pattern, @Nullable Analyzer analyzer, boolean ignoreCase) {
         if (field instanceof MappedIndexName index)

@@ -8,6 +8,9 @@ import java.util.function.UnaryOperator;
 
 /** The places where a search names a stored script. One node fills in their sources, so every shard runs the same ones. */
 public final class StoredScriptUses {
+    /** The only key of a script but {@code script}. */
+    static final String OF_TERMS_SET = "minimum_should_match_script";
+
     private StoredScriptUses() {}
 
     /** The body with each id replaced by its script's source. */
@@ -32,7 +35,7 @@ public final class StoredScriptUses {
         for (Map.Entry<String, JsonNode> member : node.properties()) {
             JsonNode value = member.getValue();
             if (!value.isContainerNode() || member.getKey().equals("meta")) continue;
-            boolean isScript = member.getKey().equals("script");
+            boolean isScript = member.getKey().equals("script") || member.getKey().equals(OF_TERMS_SET);
             if (isScript && value.path("id").isValueNode() && value.size() == (value.has("params") ? 2 : 1)) {
                 ((ObjectNode) value)
                         .put("source", sources.apply(value.get("id").asText()))
