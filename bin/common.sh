@@ -50,7 +50,8 @@ find_flags_of_a_node() {
   # Most of a search's code runs once in it, and would stay in its slow, profiling form for minutes.
   compiler+=(-XX:Tier4InvocationThreshold=1000 -XX:Tier4MinInvocationThreshold=200 -XX:Tier4CompileThreshold=3000)
   # The JVM counts a container's limit on processors, which nproc does not.
-  read -r heap_bytes threads < <("$JAVA_HOME/bin/java" ${1:+"-Xmx$1"} -XX:+UseG1GC -XX:+PrintFlagsFinal -version 2>/dev/null |
+  read -r heap_bytes threads < <("$JAVA_HOME/bin/java" ${1:+"-Xmx$1"} ${SLUICE_PROCESSORS:+"-XX:ActiveProcessorCount=$SLUICE_PROCESSORS"} \
+    -XX:+UseG1GC -XX:+PrintFlagsFinal -version 2>/dev/null |
     awk '{ flag[$2] = $4 } END { print flag["MaxHeapSize"], flag["ParallelGCThreads"] }') || true
   # ZGC and Shenandoah cost a search a fifth to a third more (journal/off-heap.md).
   # A pause takes about as long however small the young generation is, so G1 gets the whole heap and a goal that it meets.

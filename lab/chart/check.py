@@ -42,6 +42,7 @@ VALUES = {
         "keysSecret": "keys",
         "caSecret": "security",
     },
+    "nodes": {"resources": {"requests": {"cpu": "2"}}},
     "searchOnly": {"autoscaling": {"enabled": True}},
     "bindAddress": "$(POD_IP)",
     "ports": {"https": PORT + 3, "transport": PORT + 4},
@@ -49,7 +50,7 @@ VALUES = {
     "extraEnv": [
         {
             "name": "SLUICE_JAVA_OPTS",
-            "value": "-XX:MaxRAM=2g -XX:ActiveProcessorCount=2",
+            "value": "-XX:MaxRAM=2g",
         }
     ],
     "extraArgs": ["--warm-up-rounds=0"],
@@ -216,9 +217,12 @@ class Check:
             240,
             f"{pod.name} to be ready",
         )
+        self.set_ready(pod, True)
+
+    def set_ready(self, pod, ready):
         status = {
             "phase": "Running",
-            "conditions": [{"type": "Ready", "status": "True"}],
+            "conditions": [{"type": "Ready", "status": str(ready)}],
         }
         self.api.run(
             "kubectl",
@@ -267,6 +271,14 @@ class Check:
             {member["name"]: member["zone"] for member in members},
             zones,
         )
+        systems = json.loads(self.call(searcher, "GET", "/_cluster/status")[1])[
+            "traffic"
+        ]
+        expect(
+            "each goes by its request for CPU",
+            {node["processors"] for node in systems.values()},
+            {2},
+        )
         expect(
             "a stranger is refused",
             self.call(searcher, "GET", "/_search", user=None)[0],
@@ -296,6 +308,29 @@ class Check:
         primary = next(copy["node"] for copy in copies if copy["prirep"] == "p")
         writer = next(pod for pod in nodes if pod.name == primary)
         self.replace(writer, next(pod for pod in nodes if pod is not writer), searcher)
+        self.roll(nodes[0], nodes[-1])
+
+    def roll(self, down, first):
+        def budget():
+            return self.api.get("pdb", "sluice")["status"]["disruptionsAllowed"]
+
+        def stopping():
+            return "deletionTimestamp" in self.api.get("pod", first.name)["metadata"]
+
+        def refused():
+            events = self.api.get("events", "--field-selector=reason=FailedDelete")
+            return "another Sluice node is not ready" in json.dumps(events)
+
+        until(lambda: budget() == 1, 60, "the budget to allow a stop")
+        self.set_ready(down, False)
+        until(lambda: budget() == 0, 60, "the budget to allow none")
+        change = ["--reset-then-reuse-values", "--set=store.requestsPerSecond=2000"]
+        self.api.run("helm", "upgrade", "sluice", self.chart, *change)
+        until(lambda: refused() or stopping(), 60, "the roll to begin")
+        expect("a roll stops no node while another is down", stopping(), False)
+        self.set_ready(down, True)
+        until(stopping, 120, "the roll to go on")
+        print("right: it goes on once that one is back")
 
     def replace(self, writer, other, searcher):
         until(

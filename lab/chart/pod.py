@@ -83,8 +83,11 @@ class Pod:
             )
         return path
 
-    def _value(self, variable):
+    def _value(self, container, variable):
         source = variable.get("valueFrom", {})
+        if "resourceFieldRef" in source:
+            kind, name = source["resourceFieldRef"]["resource"].split(".")
+            return container["resources"][kind][name]
         if "fieldRef" in source:
             return reduce(
                 dict.get, source["fieldRef"]["fieldPath"].split("."), self.manifest
@@ -101,7 +104,8 @@ class Pod:
             "KUBERNETES_SERVICE_PORT": str(self.api.port),
         }
         environment |= {
-            variable["name"]: self._value(variable) for variable in container["env"]
+            variable["name"]: self._value(container, variable)
+            for variable in container["env"]
         }
         command = [
             re.sub(

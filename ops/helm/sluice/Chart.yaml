@@ -4,4 +4,4 @@ description: A search cluster with OpenSearch's API, whose only durable state is
 type: application
 version: 0.7.0
 appVersion: 0.7.0
-kubeVersion: ">=1.27.0-0"
+kubeVersion: ">=1.30.0-0"

@@ -3,7 +3,7 @@
 image:
   # Where you pushed the image of ops/Dockerfile.
   repository: ""
-  # By default the chart's appVersion.
+  # By default the chart's appVersion. Quote one that looks like a number.
   tag: ""
   pullPolicy: IfNotPresent
   pullSecrets: []
@@ -35,6 +35,7 @@ nodes:
   count: 4
   # The heap is a quarter of the memory limit, and the rest caches files.
   # A limit on CPU stops every thread once it is spent, so set one only where it gives the pod cores of its own.
+  # Without one, a node sizes its threads by the request, rounded up.
   resources:
     requests: {cpu: "4", memory: 16Gi}
     limits: {memory: 16Gi}
@@ -67,6 +68,9 @@ serviceAccount:
 
 # Lets only the cluster's own pods reach the transport port.
 networkPolicy: true
+
+# Keeps an upgrade from stopping a node while another is down. It is a ValidatingAdmissionPolicy, so installing it takes a right on the whole cluster.
+rollGuard: true
 
 podAnnotations: {}
 # More options of `sluice node`, and more of its environment.

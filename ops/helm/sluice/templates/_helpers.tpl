@@ -21,6 +21,7 @@ app.kubernetes.io/managed-by: {{ .Release.Service }}
 {{- end }}
 
 {{- define "sluice.container" -}}
+{{- if kindIs "float64" .Values.image.tag }}{{ fail "quote image.tag, since YAML reads 1.10 as the number 1.1" }}{{ end -}}
 image: {{ printf "%s:%s" (required "set image.repository to where you pushed the image" .Values.image.repository) (.Values.image.tag | default .Chart.AppVersion | toString) | quote }}
 imagePullPolicy: {{ .Values.image.pullPolicy }}
 securityContext:

@@ -129,6 +129,10 @@ spec:
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+            {{- if and (dig "requests" "cpu" "" (.settings.resources | default dict)) (not (dig "limits" "cpu" "" .settings.resources)) }}
+            # The JVM sees a limit, but ignores a request, and would take the whole machine for its own.
+            - {name: SLUICE_PROCESSORS, valueFrom: {resourceFieldRef: {resource: requests.cpu}}}
+            {{- end }}
             {{- range $key := $store.keysSecret | empty | ternary list (list "SLUICE_STORE_ACCESS_KEY" "SLUICE_STORE_SECRET_KEY") }}
             - {name: {{ $key }}, valueFrom: {secretKeyRef: {name: {{ quote $store.keysSecret }}, key: {{ $key }}}}}
             {{- end }}

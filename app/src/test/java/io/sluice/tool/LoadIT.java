@@ -120,6 +120,20 @@ class LoadIT {
         assertLines(index, Map.of("same", 2, "moved", 2, "withdrawn", 1));
     }
 
+    @Test
+    void anIndexThatAllowsFewHitsCanBeLoadedAgain() throws IOException {
+        CLUSTER.call("PUT", "/narrow", "{\"settings\": {\"number_of_shards\": 2, \"max_result_window\": 10}}")
+                .ok();
+        for (String seller : List.of("ann", "bob", "cy")) {
+            StringBuilder lines = new StringBuilder();
+            for (int id = 0; id < 50; id++)
+                lines.append("{\"id\": %d, \"seller\": \"%s%d\"}\n".formatted(id, seller, id));
+            load("narrow", lines.toString().getBytes(StandardCharsets.UTF_8), "--id-field=id", "--routing-field=seller")
+                    .succeeded();
+        }
+        assertThat(CLUSTER.get("/narrow/_count").ok().path("count").asInt()).isEqualTo(50);
+    }
+
     /** The first load stands for a run that stopped. With a hidden field, its document does not look like its line. */
     @ParameterizedTest
     @ValueSource(strings = {"--parallel=1", "--routing-field=seller"})

@@ -81,10 +81,7 @@ record TermQueries(QueryScope scope) {
         boolean ignoreCase = options.flag("case_insensitive", false);
         options.onlyDefault("rewrite", "constant_score");
         return on(
-                name,
-                field -> ignoreCase
-                        ? Patterns.prefixIgnoringCase(field, value)
-                        : Patterns.prefix(field, value));
+                name, field -> ignoreCase ? Patterns.prefixIgnoringCase(field, value) : Patterns.prefix(field, value));
     }
 
     Query wildcard(String name, JsonOptions options) {

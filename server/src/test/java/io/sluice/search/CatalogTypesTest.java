@@ -1,6 +1,5 @@
 package io.sluice.search;
 
-import java.util.stream.Stream;
 import static io.sluice.search.SearchRig.assertFails;
 import static io.sluice.search.SearchRig.ids;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +24,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -237,7 +237,9 @@ final class CatalogTypesTest {
     @Test
     void aRangeThatBeginsAfterADayLacksAllOfIt() throws IOException {
         rig.load("{'open': {'gt': '2026-03-01', 'lt': '2026-03-03'}}");
-        assertThat(Stream.of(1, 2, 3).filter(day -> !found("{'term': {'open': '2026-03-0" + day + "'}}").isEmpty()))
+        assertThat(Stream.of(1, 2, 3)
+                        .filter(day -> !found("{'term': {'open': '2026-03-0" + day + "'}}")
+                                .isEmpty()))
                 .containsExactly(2);
     }
 
@@ -246,18 +248,28 @@ final class CatalogTypesTest {
         Schema strict = Schema.ofNew(
                 (ObjectNode) SearchRig.json("{'corrected': '0.6', 'mapping': {'coerce': 'false'}}"),
                 (ObjectNode) SearchRig.json("{'properties': {'ages': {'type': 'integer_range'}}}"));
-        assertThatThrownBy(() -> DocumentParser.parse(strict, "1", Json.toBytes(SearchRig.json("{'ages': {'gte': 2.9}}"))))
+        assertThatThrownBy(
+                        () -> DocumentParser.parse(strict, "1", Json.toBytes(SearchRig.json("{'ages': {'gte': 2.9}}"))))
                 .hasMessageContaining("ages");
     }
 
     @ParameterizedTest
-    @CsvSource(quoteCharacter = '`', value = {"listed, '2026-08-14'", "listed, '2026-08-14T17:00||/d'", "listed, 1786665600000", "added, 1786665600"})
+    @CsvSource(
+            quoteCharacter = '`',
+            value = {
+                "listed, '2026-08-14'",
+                "listed, '2026-08-14T17:00||/d'",
+                "listed, 1786665600000",
+                "added, 1786665600"
+            })
     void theNearestDateIsTheOriginItself(String field, String origin) throws IOException {
         rig.load(
                 "{'listed': '2026-08-13', 'added': 1786579200}",
                 "{'listed': '2026-08-14', 'added': 1786665600}",
                 "{'listed': '2026-08-15', 'added': 1786752000}");
-        JsonNode best = search("{'distance_feature': {'field': '%s', 'origin': %s, 'pivot': '1d'}}".formatted(field, origin)).at("/hits/hits/0");
+        JsonNode best = search(
+                        "{'distance_feature': {'field': '%s', 'origin': %s, 'pivot': '1d'}}".formatted(field, origin))
+                .at("/hits/hits/0");
         assertThat(best.get("_id").asText()).isEqualTo("1");
         assertThat(best.get("_score").asDouble()).isOne();
     }

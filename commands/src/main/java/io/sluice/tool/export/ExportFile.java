@@ -19,14 +19,21 @@ final class ExportFile {
 
     private final Path file;
     private final Path unfinished;
+    private final boolean gzipped;
 
     ExportFile(Path file) throws IOException {
         require(
                 !file.toString().equals("-") && (Files.notExists(file) || Files.isRegularFile(file)),
                 "FILE must be an ordinary file, since the reader of a pipe would take a part for the whole");
-        this.file = file;
-        this.unfinished = Files.createTempFile(file.toAbsolutePath().getParent(), "sluice-export", ".part");
+        this.file = behindLinks(file.toAbsolutePath());
+        this.gzipped = file.toString().endsWith(".gz");
+        this.unfinished = Files.createTempFile(this.file.getParent(), "sluice-export", ".part");
         unfinished.toFile().deleteOnExit();
+    }
+
+    /** A move would replace the link itself. What it leads to need not exist yet. */
+    private static Path behindLinks(Path file) throws IOException {
+        return Files.isSymbolicLink(file) ? behindLinks(file.resolveSibling(Files.readSymbolicLink(file))) : file;
     }
 
     /** In JSON a line break can only stand between values, where a space means the same. */
@@ -37,8 +44,7 @@ final class ExportFile {
     /** It starts empty each time. */
     OutputStream open() throws IOException {
         OutputStream out = Files.newOutputStream(unfinished);
-        return new BufferedOutputStream(
-                file.toString().endsWith(".gz") ? new GZIPOutputStream(out, BUFFER_BYTES) : out, BUFFER_BYTES);
+        return new BufferedOutputStream(gzipped ? new GZIPOutputStream(out, BUFFER_BYTES) : out, BUFFER_BYTES);
     }
 
     void finish() throws IOException {

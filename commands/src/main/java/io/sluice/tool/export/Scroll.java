@@ -77,7 +77,7 @@ final class Scroll implements AutoCloseable {
             boolean tooLarge = reply.status() == 413 || reason.contains("smaller [size]") || exceedsWindow(reply);
             throw tooLarge ? new PageTooLarge(reason) : new IOException(reason);
         }
-        Map<String, RawJson> answer = RawJson.of(reply.body()).members(Json.AROUND_DOCUMENTS);
+        Map<String, RawJson> answer = RawJson.of(Remarks.blank(reply.body())).members(Json.AROUND_DOCUMENTS);
         Map<String, RawJson> hits = member(answer, "hits").members(Json.AROUND_DOCUMENTS);
         if (id == null) total = member(hits, "total").tree().path("value").asLong();
         id = member(answer, "_scroll_id").tree().asText();

@@ -73,10 +73,20 @@ record BulkSender(Cluster cluster, String index, Duration patience, LoadCounts t
         return results;
     }
 
+    /** The cluster would refuse the same request again. */
+    static final class BadRead extends IOException {
+        private static final long serialVersionUID = 1;
+
+        private BadRead(String reason) {
+            super(reason);
+        }
+    }
+
     /** The answer to a request that only reads, made for the sake of a line. */
     JsonNode read(long line, Request request) throws IOException, InterruptedException {
         for (Retries retries = new Retries(); ; ) {
             Reply reply = cluster.read(request);
+            if (reply.status() == 400) throw new BadRead(Connection.explain(reply));
             if (!reply.ok() && !reply.mayPass()) throw new IOException(Connection.explain(reply));
             JsonNode answer = reply.ok() ? reply.json() : null;
             JsonNode failure = answer == null ? null : firstFailure(answer);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +20,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param searched where to look for them, or null if none can exist. An alias with a routing key owns only the documents that it shows.
  * @param routed whether any of them has a routing key
+ * @param idsPerSearch it falls until the index's {@code max_result_window} and {@code max_terms_count} allow it
  */
-record Existing(Target target, @Nullable String searched, boolean routed) {
-    private static final int IDS_PER_SEARCH = 1_000;
+record Existing(Target target, @Nullable String searched, boolean routed, AtomicInteger idsPerSearch) {
+    Existing(Target target, @Nullable String searched, boolean routed) {
+        this(target, searched, routed, new AtomicInteger(1_000));
+    }
 
     /** Where a document is, and which version it has. */
     record Stored(@Nullable String routing, long version) {}
@@ -58,9 +62,18 @@ record Existing(Target target, @Nullable String searched, boolean routed) {
         List<Item> wanted = items.stream()
                 .filter(item -> item.idKind() != Item.IdKind.MADE_UP && (routed || item.routing() != null))
                 .toList();
-        for (int from = 0; from < wanted.size(); from += IDS_PER_SEARCH) {
-            List<Item> some = wanted.subList(from, Math.min(wanted.size(), from + IDS_PER_SEARCH));
-            for (JsonNode hit : search(searched, some, sender)) {
+        for (int from = 0; from < wanted.size(); ) {
+            List<Item> some = wanted.subList(from, Math.min(wanted.size(), from + idsPerSearch.get()));
+            JsonNode hits;
+            try {
+                hits = search(searched, some, sender);
+            } catch (BulkSender.BadRead e) {
+                if (some.size() == 1) throw e;
+                idsPerSearch.accumulateAndGet(some.size() / 2, Math::min);
+                continue;
+            }
+            from += some.size();
+            for (JsonNode hit : hits) {
                 if (!hit.path("_index").asText().equals(index())) continue;
                 found.computeIfAbsent(hit.path("_id").asText(), _ -> new ArrayList<>())
                         .add(new Stored(

@@ -55,14 +55,18 @@ final class InputKind {
                     + "Convert it with jq -c .");
     }
 
-    /** For what is about to be sent as a document. An exported hit's source is known to be one, and is not checked. */
-    void checkDocument(long line, JsonNode document) throws IOException {
+    /**
+     * For what is about to be sent as a document. An exported hit's source is known to be one, and is not checked.
+     *
+     * @param hasId whether it has the field that the user has named for ids, which a wrapper would lack
+     */
+    void checkDocument(long line, JsonNode document, boolean hasId) throws IOException {
         if (isBulkAction(document))
             throw new IOException("line " + line + " is a bulk action" + WANTED + "Send that file to /_bulk");
         if (holdsHits(document.at("/hits/hits")) || holdsHits(document.path("docs")))
             throw new IOException("line " + line + " is a whole answer with its hits" + WANTED
                     + "Convert it with jq -c '(.hits.hits // .docs)[]'");
-        onlyLinesList = sawDocument ? null : wrapped(document);
+        onlyLinesList = sawDocument || hasId ? null : wrapped(document);
         sawDocument = true;
     }
 

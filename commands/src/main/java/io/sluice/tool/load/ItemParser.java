@@ -89,7 +89,11 @@ final class ItemParser {
         // No document may have these names at its top, so a line that has them is an exported hit.
         boolean hit = document.has(SOURCE) && (document.has(ID) || SOURCE.equals(sourceField));
         if (hit || (sourceField != null && document.has(steps(document, sourceField)[0]))) kind.onKnownDocument();
-        else kind.checkDocument(line.number(), document);
+        else
+            kind.checkDocument(
+                    line.number(),
+                    document,
+                    idField != null && at(document, idField).isValueNode());
         String idName = idField == null && hit && document.has(ID) ? ID : idField;
         String sourceName = sourceField == null && hit ? SOURCE : sourceField;
         // A hit's version says nothing about another id.
@@ -200,9 +204,14 @@ final class ItemParser {
     }
 
     private static JsonNode field(JsonNode document, String name) throws BadLineException {
+        JsonNode value = at(document, name);
+        if (value.isMissingNode()) throw new BadLineException("it has no field [" + name + "]");
+        return value;
+    }
+
+    private static JsonNode at(JsonNode document, String name) {
         JsonNode value = document;
         for (String step : steps(document, name)) value = value.path(step);
-        if (value.isMissingNode()) throw new BadLineException("it has no field [" + name + "]");
         return value;
     }
 }

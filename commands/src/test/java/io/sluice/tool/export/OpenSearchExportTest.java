@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.sluice.json.Json;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -85,6 +86,25 @@ class OpenSearchExportTest {
         hit = "'_index':'items-1','_id':'1'";
         assertThatThrownBy(this::export).hasMessageContaining("[_source]");
         assertThat(export(ACCEPT)).containsExactly(json("{" + hit + ",'_source':{}}"));
+    }
+
+    @Test
+    void aSourceWithAByteOrderMarkAndCommentsBecomesJson() throws Exception {
+        hit = "'_index':'items-1','_id':'1','_source':\uFEFF{// it's\n'id':/*/ ' **/'\\'//\uFEFF/*'}";
+        assertThat(Json.parse(export().getFirst().getBytes(StandardCharsets.UTF_8))
+                        .at("/_source/id")
+                        .asText())
+                .isEqualTo("\"//\uFEFF/*");
+    }
+
+    @Test
+    void aLinkStaysAndItsFileIsReplaced() throws Exception {
+        Path link = Files.createSymbolicLink(folder.resolve("out"), Path.of("volume/items"));
+        Path file = Files.writeString(
+                Files.createDirectory(folder.resolve("volume")).resolve("items"), "old");
+        export();
+        assertThat(link).isSymbolicLink();
+        assertThat(file).hasContent(json("{" + hit + "}"));
     }
 
     @Test

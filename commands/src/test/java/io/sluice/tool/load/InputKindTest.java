@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
 
 /** A bar stands for the end of a line. */
 class InputKindTest {
@@ -69,10 +71,19 @@ class InputKindTest {
         assertThat(documentLines(input + "|" + input)).containsExactly(1L, 2L);
     }
 
-    private static List<Long> documentLines(String input) throws IOException {
+    @Test
+    void aLoneProductWithManyVariantsIsKnownByItsId() throws IOException {
+        String product = "{'sku': 'a', 'variants': [" + "{'size': 1},".repeat(10) + "{}]}";
+        assertThat(documentLines(product, "--id-field=sku")).containsExactly(1L);
+        assertThatIOException()
+                .isThrownBy(() -> documentLines(product, "--id-field=size"))
+                .withMessageContaining("[variants]");
+    }
+
+    private static List<Long> documentLines(String input, String... options) throws IOException {
         Lines lines = new Lines(new ByteArrayInputStream(
                 input.replace('\'', '"').replace("|", "\r\n").getBytes(StandardCharsets.UTF_8)));
-        ItemParser parser = new ItemParser();
+        ItemParser parser = CommandLine.populateCommand(new ItemParser(), options);
         List<Long> taken = new ArrayList<>();
         for (Lines.Line line; (line = lines.next()) != null; ) {
             try {

@@ -101,7 +101,8 @@ final class SynonymRules extends SolrSynonymParser {
             Iterator<String> next = lines.iterator();
             for (int from = 1; next.hasNext() && (ofSet || first == null); from += LINES_AT_ONCE) {
                 List<String> some = new ArrayList<>(LINES_AT_ONCE);
-                while (some.size() < LINES_AT_ONCE && next.hasNext()) some.add(asMeant ? SynonymSet.asMeant(next.next()) : next.next());
+                while (some.size() < LINES_AT_ONCE && next.hasNext())
+                    some.add(asMeant ? SynonymSet.asMeant(next.next()) : next.next());
                 String text = String.join("\n", some);
                 hasCjk = hasCjk || text.codePoints().anyMatch(SpelledForms::isCjk);
                 if (rules.faultIn(text) == null) continue;

@@ -145,9 +145,11 @@ public final class MappedRange extends MappedField {
             scalar.index(end.getValue().asToken(), end.getValue().asText(), made);
             if (made.isEmpty()) continue;
             byte[] value = BytesRef.deepCopyOf(made.getFirst().binaryValue()).bytes;
-            // As in a query, a day that ends a range is in it to its last instant, and one that it begins after is not in it at all.
+            // As in a query, a day that ends a range is in it to its last instant, and one that it begins after is not
+            // in it at all.
             if (scalar instanceof MappedDate dates && (key.equals("lte") || key.equals("gt")))
-                NumericUtils.longToSortableBytes(dates.lastInstantOf(end.getValue().asText()), value, 0);
+                NumericUtils.longToSortableBytes(
+                        dates.lastInstantOf(end.getValue().asText()), value, 0);
             byte[] one = new byte[value.length];
             one[value.length - 1] = 1;
             if (key.equals("gt")) NumericUtils.add(value.length, 0, value, one, value);

@@ -32,7 +32,8 @@ final class Mentions {
             for (Map.Entry<String, JsonNode> member : object.properties()) {
                 switch (member.getKey()) {
                     case "field" -> fields.add(member.getValue().asText());
-                    case "script", StoredScriptUses.OF_TERMS_SET, "more_like_this", RankerParser.TYPE -> mayReferElsewhere = true;
+                    case "script", StoredScriptUses.OF_TERMS_SET, "more_like_this", RankerParser.TYPE ->
+                        mayReferElsewhere = true;
                     // Whatever is nested has a path too, but no index.
                     case "path" -> mayReferElsewhere |= object.has("index");
                     case "inner_hits", "_name" -> mayShowInHits = true;

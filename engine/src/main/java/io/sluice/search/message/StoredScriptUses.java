@@ -35,7 +35,8 @@ public final class StoredScriptUses {
         for (Map.Entry<String, JsonNode> member : node.properties()) {
             JsonNode value = member.getValue();
             if (!value.isContainerNode() || member.getKey().equals("meta")) continue;
-            boolean isScript = member.getKey().equals("script") || member.getKey().equals(OF_TERMS_SET);
+            boolean isScript =
+                    member.getKey().equals("script") || member.getKey().equals(OF_TERMS_SET);
             if (isScript && value.path("id").isValueNode() && value.size() == (value.has("params") ? 2 : 1)) {
                 ((ObjectNode) value)
                         .put("source", sources.apply(value.get("id").asText()))

@@ -9,11 +9,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class StoredScriptUsesTest {
     @ParameterizedTest
-    @ValueSource(strings = {
-        "{'query': {'script': {'script': {%s}}}}",
-        "{'query': {'terms_set': {'tags': {'terms': ['a'], 'minimum_should_match_script': {%s}}}}}",
-        "{'aggs': {'some': {'filter': {'terms_set': {'tags': {'terms': ['a'], 'minimum_should_match_script': {%s}}}}}}}"
-    })
+    @ValueSource(
+            strings = {
+                "{'query': {'script': {'script': {%s}}}}",
+                "{'query': {'terms_set': {'tags': {'terms': ['a'], 'minimum_should_match_script': {%s}}}}}",
+                "{'aggs': {'some': {'filter': {'terms_set': {'tags': {'terms': ['a'], 'minimum_should_match_script': {%s}}}}}}}"
+            })
     void everyPlaceForAScriptTakesAStoredOne(String search) {
         SearchBody body = new SearchBody(Json.toBytes(json(search.formatted("'id': 'all'"))));
         assertThat(body.usesStoredScripts()).isTrue();
