@@ -30,6 +30,9 @@ final class Amender {
     /** Without the edits. */
     private static final int WAITING_BYTES = 200;
 
+    /** The refresh that first has a merged segment ships all of its rows, which takes most of a second for each million. */
+    private static final long MAX_OWED_ROWS = 8_000_000;
+
     private List<Waiting> waiting = new ArrayList<>();
     private long waitingBytes;
     private long lastSeqNo = -1;
@@ -41,6 +44,11 @@ final class Amender {
 
     /** The last sequence number that each segment's latest merge folds in. */
     private final Map<String, Long> folded = new ConcurrentHashMap<>();
+
+    /** The sources of the merges under way. */
+    private final Set<String> merging = ConcurrentHashMap.newKeySet();
+
+    private volatile boolean owesTooMuch;
 
     /** By merged segment, until a flush sees that. */
     private final Map<String, HeadStart> headStarts = new ConcurrentHashMap<>();
@@ -100,6 +108,7 @@ final class Amender {
 
     /** Any thread may call it. */
     CodecReader foldInto(SegmentReader merging) {
+        this.merging.add(merging.getSegmentName());
         Amendments amendments = bySegment.get(merging.getSegmentName());
         if (amendments == null || amendments.isEmpty()) return merging;
         folded.put(merging.getSegmentName(), amendments.lastSeqNo());
@@ -113,8 +122,27 @@ final class Amender {
         return start.amendments().heapBytes();
     }
 
-    void onMergeDropped(String segment) {
-        headStarts.remove(segment);
+    void onMergeEnded(List<SegmentReader> sources, @Nullable String dropped) {
+        if (dropped != null) headStarts.remove(dropped);
+        sources.forEach(source -> merging.remove(source.getSegmentName()));
+    }
+
+    /** False while merges under way have as many amendments to carry over as a refresh can ship. As of the last flush. */
+    boolean takesMore() {
+        return !owesTooMuch;
+    }
+
+    /** Whether the merges under way have that many to carry over. It counts them only if they could. */
+    boolean owes(long rows) {
+        Map<String, Amendments> now = bySegment;
+        List<String> sources = merging.stream().filter(now::containsKey).toList();
+        long owed = sources.stream()
+                .mapToLong(name -> Objects.requireNonNull(now.get(name)).count())
+                .sum();
+        if (owed < rows) return false;
+        for (String name : sources)
+            owed -= Objects.requireNonNull(now.get(name)).countRows(new long[] {folded.getOrDefault(name, -1L)})[0];
+        return owed >= rows;
     }
 
     /** Moves on to the segments of a flush. One thread at a time calls it, with the readers before and after both open. */
@@ -153,6 +181,7 @@ final class Amender {
         publish(updated);
         folded.keySet().retainAll(updated.keySet());
         families.keySet().retainAll(updated.keySet());
+        owesTooMuch = owes(MAX_OWED_ROWS);
     }
 
     /** The segment may have been merged more than once since the last flush. Only the first merge saw its amendments. */

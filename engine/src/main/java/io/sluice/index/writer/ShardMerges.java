@@ -227,8 +227,8 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
 
         @Override
         public void mergeFinished(boolean success, boolean segmentDropped) {
-            if (getMergeInfo() != null && (!success || segmentDropped))
-                amender.onMergeDropped(getMergeInfo().info.name);
+            boolean dropped = getMergeInfo() != null && (!success || segmentDropped);
+            amender.onMergeEnded(sources, dropped ? getMergeInfo().info.name : null);
         }
 
         @Override

@@ -348,6 +348,11 @@ public final class ShardWriter implements Closeable {
         return writer.ramBytesUsed() + drafts.heapBytes() + amender.waitingBytes();
     }
 
+    /** As {@link Amender#takesMore}. It does not block. */
+    public boolean takesAmendments() {
+        return amender.takesMore();
+    }
+
     /** The heap that flushed amendments take. */
     public long amendedBytes() {
         return amender.heapBytes();

@@ -296,7 +296,7 @@ final class PrimaryShard implements Primary {
         Decider decider = new Decider(
                 mapping.schema(),
                 mapping.version(),
-                host.memory().hasRoomToAmend(),
+                host.memory().hasRoomToAmend() && writer.takesAmendments(),
                 lineage,
                 CopyRules.of(request.addressing().copy(), catalog, lineage),
                 Region.remembersDeletesFrom(index, catalog));
