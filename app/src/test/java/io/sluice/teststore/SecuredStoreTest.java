@@ -16,7 +16,11 @@ import io.sluice.security.Security;
 import io.sluice.security.SecurityFiles;
 import io.sluice.teststore.fault.LatencyModel;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -25,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -106,6 +111,49 @@ class SecuredStoreTest extends BlobStoreContract {
     }
 
     @Test
+    void aHandshakeMayTakeLongerThanConnecting() throws IOException {
+        assertThat(failureOf(getThrough("127.0.0.1", Duration.ofSeconds(2)))).isEqualTo(Kind.NOT_FOUND);
+    }
+
+    @Test
+    void clientRejectsACertificateForAnotherAddress() throws IOException {
+        assertThatThrownBy(getThrough("127.0.0.2", Duration.ZERO)::join)
+                .hasMessageContaining("<127.0.0.2> doesn't match");
+    }
+
+    /** By one connection, which is accepted at once and reaches the store only after the delay. */
+    private static CompletableFuture<?> getThrough(String address, Duration delay) throws IOException {
+        ServerSocket relay = new ServerSocket(0, 1, InetAddress.getByName(address));
+        Thread.startVirtualThread(() -> {
+            try (relay;
+                    Socket near = relay.accept()) {
+                Thread.sleep(delay);
+                try (Socket far = new Socket(
+                        InetAddress.getLoopbackAddress(),
+                        store.urls().getFirst().getPort())) {
+                    Thread.startVirtualThread(() -> pass(far, near));
+                    pass(near, far);
+                }
+            } catch (IOException | InterruptedException e) {
+                throw new IllegalStateException(e);
+            }
+        });
+        return client(
+                        List.of(URI.create("https://" + address + ":" + relay.getLocalPort())),
+                        CREDENTIALS,
+                        security.authorityFile())
+                .get("absent");
+    }
+
+    private static void pass(Socket from, Socket to) {
+        try {
+            from.getInputStream().transferTo(to.getOutputStream());
+        } catch (IOException _) {
+            // One end has closed.
+        }
+    }
+
+    @Test
     void onlyHealthIsOpenWithoutTheSecret() {
         String wrong = new StoreCredentials("access", "guess").basicAuthorization();
         assertThat(status(store, "GET", "/_admin/health", "none")).isEqualTo(200);
@@ -154,15 +202,12 @@ class SecuredStoreTest extends BlobStoreContract {
     }
 
     private static BlobStore client(StoreCredentials credentials, Path trustedCa) {
+        return client(store.urls(), credentials, trustedCa);
+    }
+
+    private static BlobStore client(List<URI> urls, StoreCredentials credentials, Path trustedCa) {
         return store.client(new S3Settings(
-                store.urls(),
-                "eu-west-1",
-                "sluice",
-                credentials.provider(),
-                "test",
-                trustedCa,
-                64,
-                Duration.ofSeconds(30)));
+                urls, "eu-west-1", "sluice", credentials.provider(), "test", trustedCa, 64, Duration.ofSeconds(30)));
     }
 
     private static int status(TestStore target, String method, String path, String authorization) {

@@ -4,15 +4,22 @@ import io.sluice.security.TrustedCertificates;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
 import org.apache.hc.client5.http.SystemDefaultDnsResolver;
+import org.apache.hc.client5.http.ssl.DefaultHostnameVerifier;
+import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.SystemPropertyTlsKeyManagersProvider;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.internal.conn.SdkTlsSocketFactory;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.retries.DefaultRetryStrategy;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
@@ -36,10 +43,30 @@ final class SdkClients {
                 .connectionAcquisitionTimeout(settings.stallTimeout())
                 // Call's deadline stands in for it, and also covers a blocked write.
                 .socketTimeout(Duration.ZERO)
+                .tlsSocketStrategy(patientTls(settings.trustedCa()))
                 .expectContinueEnabled(false);
-        Path trustedCa = settings.trustedCa();
-        if (trustedCa != null) builder.tlsTrustManagersProvider(() -> TrustedCertificates.following(trustedCa));
         return new CallConnections(builder.build());
+    }
+
+    /**
+     * The SDK's own, but for one thing. It gives a handshake only the connection's timeout, and has no setting for that, so a store that
+     * is slow or starved could not be reached at all. The call's deadline covers it instead.
+     */
+    private static TlsSocketStrategy patientTls(@Nullable Path trustedCa) {
+        try {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(
+                    SystemPropertyTlsKeyManagersProvider.create().keyManagers(),
+                    trustedCa == null ? null : TrustedCertificates.following(trustedCa),
+                    null);
+            TlsSocketStrategy usual = new SdkTlsSocketFactory(context, new DefaultHostnameVerifier());
+            return (socket, host, port, attachment, request) -> {
+                socket.setSoTimeout(0);
+                return usual.upgrade(socket, host, port, attachment, request);
+            };
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("this JVM has no TLS", e);
+        }
     }
 
     /** One client for each partition. */
