@@ -13,7 +13,7 @@ Ten seconds into an outage of the store, every copy refuses searches, since none
 | An order to the controller, sent on with its probes | Orders are acknowledged once the bucket has them, and a controller that dies in the outage has no successor |
 | **Each node's memory and folder** | Chosen. The node that is asked tells all others. Each compares with the controller every 5 s, which reaches new and returning nodes |
 
-A choice has a version above any that the reachable nodes know, so clocks decide only between the two sides of a partition. If every disk is lost, so is the setting, and the cluster refuses as it does by default. That is the safe way to fail.
+A choice has a version above any that the reachable nodes know, so clocks decide only between the two sides of a partition. A node syncs it before it answers. If every disk is lost, so is the setting, and the cluster refuses as it does by default. That is the safe way to fail.
 
 ## What it does to a search
 

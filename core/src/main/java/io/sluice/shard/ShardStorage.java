@@ -142,7 +142,10 @@ public interface ShardStorage {
         /** In the order of the file. There are none if the file is here whole already. */
         List<? extends Stripe> stripes();
 
-        /** Checks length and checksum. On a mismatch it drops the bytes and throws {@link CorruptDataException}. */
+        /**
+         * Checks length and checksum. On a mismatch it drops the bytes and throws: {@link CorruptDataException} if they all came from the
+         * source, and an IOException if an earlier process had left some.
+         */
         void finish() throws IOException;
     }
 

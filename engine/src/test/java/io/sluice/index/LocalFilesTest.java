@@ -186,7 +186,10 @@ class LocalFilesTest {
         storage.close();
         Shards.flipBit(pathOf(file), 510);
         open();
-        assertThatThrownBy(() -> receiveStriped(file, 4, 10)).isInstanceOf(CorruptDataException.class);
+        assertThatThrownBy(() -> receiveStriped(file, 4, 10))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("this node's disk")
+                .hasNoCause();
         assertThat(folder).isEmptyDirectory();
         assertThat(receiveStriped(file, 4, 10)).isEqualTo(1000);
     }

@@ -116,10 +116,20 @@ final class ShardDisk {
         return Files.exists(staleness()) ? Files.readAllBytes(staleness()) : new byte[0];
     }
 
-    /** The other nodes keep it too, so a full disk need not stop it from taking effect. */
+    /**
+     * It is synced, since a loss of power must not bring back a limit that has been withdrawn. If it cannot be written, the older one
+     * is deleted, which a full disk allows. The other nodes keep it too.
+     */
     void saveStaleness(byte[] setting) {
         try {
-            Files.write(staleness(), setting);
+            try {
+                IOUtils.fsync(Files.write(staleness(), setting), false);
+            } catch (IOException e) {
+                Files.deleteIfExists(staleness());
+                throw e;
+            } finally {
+                IOUtils.fsync(directory(), true);
+            }
         } catch (IOException e) {
             LoggerFactory.getLogger(ShardDisk.class)
                     .warn("cannot save the default for max_staleness: {}", e.toString());

@@ -291,6 +291,11 @@ public final class FileIntake {
                 IndexFile received = StripeProgress.describe(file.name(), progress);
                 if (!received.equals(file)) {
                     folder.discard(file.name());
+                    // Nothing here is synced, so a loss of power can spoil it. Only a whole download shows that the
+                    // source is at fault.
+                    if (progress.stream().anyMatch(stripe -> stripe.resumed))
+                        throw new IOException("what this node's disk had of " + file.name()
+                                + " may have been wrong, and it is fetched again");
                     throw new CorruptDataException("expected " + file + " but received " + received);
                 }
                 if (progress.size() > 1) Files.deleteIfExists(StripeProgress.recordOf(folder.pathOf(file.name())));

@@ -21,6 +21,10 @@ final class StripeProgress {
     final FileRange range;
     final long start;
     final long end;
+
+    /** Whether it began with bytes that it found on the disk. */
+    final boolean resumed;
+
     private final CRC32C checksum;
     private final AtomicLong position;
 
@@ -28,6 +32,7 @@ final class StripeProgress {
         this.range = range;
         this.start = range.start();
         this.end = range.end();
+        this.resumed = position > start;
         this.position = new AtomicLong(position);
         this.checksum = checksum;
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How old an answer the operator accepts where no fresh one can be had. It is wanted most when the store is down, so it goes from node to
- * node and is kept on their disks. The latest choice wins, and losing it only brings back the refusals. See journal/stale-by-choice.md.
+ * node and is kept on their disks. The latest choice wins, and a node says that it has one only once its disk does. See journal/stale-by-choice.md.
  */
 public final class StalenessSetting {
     private static final Transport.Action EXCHANGE = new Transport.Action("cluster.staleness", Transport.Lane.CONTROL);
@@ -48,6 +48,7 @@ public final class StalenessSetting {
     private final ClusterView cluster;
     private final Consumer<byte[]> disk;
     private volatile Choice choice;
+    private volatile Choice onDisk;
 
     /** @param saved what {@code disk} was last given, or anything else for no setting */
     public StalenessSetting(
@@ -57,6 +58,7 @@ public final class StalenessSetting {
         this.cluster = cluster;
         this.disk = disk;
         this.choice = restore(saved);
+        this.onDisk = choice;
         transport.register(
                 EXCHANGE,
                 (_, request) -> fibers.supply(() -> {
@@ -103,9 +105,8 @@ public final class StalenessSetting {
     }
 
     private void learn(Choice other) {
-        if (!other.outranks(choice)) return;
-        choice = other;
-        fibers.call(this::save);
+        if (other.outranks(choice)) choice = other;
+        if (!choice.equals(onDisk)) fibers.call(this::save);
     }
 
     /** Whichever save comes last writes the latest. */
@@ -113,6 +114,7 @@ public final class StalenessSetting {
         Choice latest = choice;
         byte[] bytes = latest.toBytes();
         disk.accept(new Encoder().bytes(bytes).fixedInt(Crc32c.of(bytes)).toBytes());
+        onDisk = latest;
         return latest;
     }
 

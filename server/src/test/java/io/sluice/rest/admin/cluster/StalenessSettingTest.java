@@ -11,8 +11,11 @@ import io.sluice.sim.World;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,5 +49,30 @@ class StalenessSettingTest {
                 setting.set(null, Deadline.after(Moment.now(fibers), Duration.ofSeconds(30)));
         world.runFor(10_000);
         assertThat(acknowledged).isCompletedWithValue(reached);
+    }
+
+    @Test
+    void aNodeThatKnowsAChoiceStillAnswersOnlyOnceItsDiskHasIt() {
+        FakeView cluster = new FakeView("live");
+        Layout layout = new Layout(1, 1, "live", new TreeMap<>(), new TreeMap<>());
+        layout.nodes().put("live", new Layout.Member("live", "", "", "", true, false));
+        cluster.accept(layout);
+        World world = new World(1);
+        SimFibers fibers = new SimFibers(world);
+        List<byte[]> saves = new ArrayList<>();
+        var setting = new StalenessSetting(fibers, new Agreeing(true), cluster, new byte[0], bytes -> {
+            saves.add(bytes);
+            if (saves.size() == 1) throw new IllegalStateException("cut short");
+        });
+        var first = setting.set(Duration.ofMinutes(30), Deadline.after(Moment.now(fibers), Duration.ofSeconds(30)));
+        world.runFor(1_000);
+        assertThat(first).isCompletedExceptionally();
+
+        var _ = fibers.supply(() -> {
+            setting.run();
+            return true;
+        });
+        world.runFor(20_000);
+        assertThat(saves).hasSize(2);
     }
 }
