@@ -5,11 +5,11 @@ The JavaScript client's bulk helper sends just that by default, and gives up at 
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import CONTROL, QUICK, Cluster, verdict
+from harness import CONTROL, Cluster, verdict
 
 BULKS, ITEMS = 5, 120_000
 
-with Cluster("--nodes", 1, *QUICK, "--heap", "1g") as c:
+with Cluster("--nodes", 1, "--heap", "1g", "--node-arg=--warm-up-rounds=0") as c:
     c.ok("PUT", "/items", {"settings": {"number_of_replicas": 0}})
     body = "".join(
         f'{{"delete":{{"_index":"items","_id":"{n}"}}}}\n' for n in range(ITEMS)
