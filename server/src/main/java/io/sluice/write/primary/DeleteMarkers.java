@@ -32,6 +32,12 @@ final class DeleteMarkers {
 
     private static final int BYTES_BESIDE_ID = 10;
 
+    /** A marker's objects and its entry in a map. */
+    private static final int HEAP_BYTES_BESIDE_ID = 130;
+
+    /** Fewer take no more heap than an open file does. */
+    private static final int LEAST_FILED_EARLY = 32;
+
     /** A larger file would hold up the write that makes it, and the refresh that carries it. */
     private static final long MAX_FILE_BYTES = 2 << 20;
 
@@ -45,6 +51,9 @@ final class DeleteMarkers {
     private final List<MarkerTable> tables = new ArrayList<>();
     private @Nullable MarkerFiles files;
     private int recentBytes;
+
+    /** Those of the last manifest, which every copy holds. */
+    private int writtenBytes;
 
     /** The process's time when the shard's clock showed zero. */
     private long originMillis;
@@ -157,6 +166,22 @@ final class DeleteMarkers {
         }
     }
 
+    /** What the recent markers take, here and in the last manifest. */
+    long heapBytes() {
+        return (long) HEAP_BYTES_BESIDE_ID * recent.size() + recentBytes + writtenBytes;
+    }
+
+    /** Moves the recent markers out of the heap, if they are worth a file and the disk has room for it. */
+    void fileEarly() throws IOException {
+        Runnable giveRoomBack = recent.size() < LEAST_FILED_EARLY ? null : files().claim(2L * recentBytes);
+        if (giveRoomBack == null) return;
+        try {
+            fileRecent();
+        } finally {
+            giveRoomBack.run();
+        }
+    }
+
     /** With all but so many of the files. */
     private void fileRecent(int kept) throws IOException {
         List<Iterator<Marker>> sources = new ArrayList<>();
@@ -171,7 +196,7 @@ final class DeleteMarkers {
         recentBytes = 0;
     }
 
-    /** Returns whether a file went, which only a new checkpoint frees in the bucket. */
+    /** Returns whether a file or many recent markers went. Only a new checkpoint frees those, in the bucket or in copies' heaps. */
     boolean expire(long nowMillis, long keepMillis) throws IOException {
         keptFromMillis = Math.max(keptFromMillis, nowMillis - originMillis - keepMillis + 1);
         long limitMillis = droppedBefore(nowMillis - originMillis);
@@ -179,11 +204,12 @@ final class DeleteMarkers {
             forget(recent.firstEntry().getKey());
         int before = filed.size();
         while (!filed.isEmpty() && filed.getFirst().newestMillis() < limitMillis) drop(0);
-        return filed.size() < before;
+        return filed.size() < before || writtenBytes - recentBytes > MAX_RECENT_BYTES / 4;
     }
 
     void writeTo(Encoder out, long nowMillis) {
         long clock = nowMillis - originMillis;
+        writtenBytes = recentBytes;
         out.number(clock).number(keptFromMillis);
         out.list(filed, (file, _) -> out.string(file.name()).number(file.newestMillis()));
         out.list(recent.values(), (marker, _) -> {

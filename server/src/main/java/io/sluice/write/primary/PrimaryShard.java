@@ -66,6 +66,8 @@ final class PrimaryShard implements Primary {
     private final ReplayDisk replayDisk;
     private final WriteLoadDetector writeLoad = new WriteLoadDetector();
     private final WriteTimes writeTimes;
+    private final MemoryBudget markerBudget;
+    private final MemoryClaim markerMemory;
     private long countedReceiptBytes;
     private final HeldChoices choices;
     private final SwitchHold hold;
@@ -117,6 +119,9 @@ final class PrimaryShard implements Primary {
         this.documents =
                 new ShardDocuments(writer, () -> host.helpers().forShard(writeLoad.isBusy()), host.memory()::fedBytes);
         this.ledger = ledger;
+        // That is 1/32 of the heap.
+        this.markerBudget = host.budget().beside("writes.markers", host.budget().limitBytes() / 12);
+        this.markerMemory = markerBudget.open();
         this.space = new ShardSpace(storage, writer);
         this.replayDisk = new ReplayDisk(storage, documents);
         this.hold = host.mappings().switchHold(host.scheduler());
@@ -456,7 +461,8 @@ final class PrimaryShard implements Primary {
             LogRecord record = new LogRecord(
                     ledger.lastRecord() + 1, definition, request.stamp(), receipt, batch.written(), tally);
             ledger.record(record, now());
-            countReceipts();
+            relieveMarkers();
+            countLedger();
             dirty = true;
             CompletableFuture<Void> stored = link.append(record.toBytes(), ledger.maxSeqNo());
             if (tail != null) tail.add(batch.written(), stored);
@@ -498,7 +504,7 @@ final class PrimaryShard implements Primary {
             ledger.markers().holdFor(isReplaced ? OriginalsMet.KEEP_MILLIS : 0);
             if (catalog != null && catalog.rebuildInto(index.uuid()) == null) ledger.forgetCopies();
             if (ledger.expire(now(), index.keepDeletes().toMillis())) dirty = true;
-            countReceipts();
+            countLedger();
             // A quiet shard too must say when it is done with older mappings, or cleanup would have to keep them all.
             if (index.mappingVersion() > ledger.mappingVersion()) dirty = true;
             ledger.usedMapping(index.mappingVersion());
@@ -573,8 +579,9 @@ final class PrimaryShard implements Primary {
         try {
             if (torn) throw new IOException("the index holds part of a batch that is not in the log");
             dirty = false;
+            relieveMarkers();
             byte[] writerState = ledger.writerState(now());
-            countReceipts();
+            countLedger();
             long lastSeqNo = ledger.maxSeqNo();
             writeTimes.onCaptured(lastSeqNo);
             replayDisk.keepUntilServed(lastSeqNo);
@@ -594,10 +601,18 @@ final class PrimaryShard implements Primary {
     }
 
     /** Call it with the lock. */
-    private void countReceipts() {
+    private void countLedger() {
         long bytes = state == State.STOPPED ? 0 : ledger.receipts().heapBytes();
         host.memory().countReceipts(bytes - countedReceiptBytes);
         countedReceiptBytes = bytes;
+        long more = (state == State.STOPPED ? 0 : ledger.markers().heapBytes()) - markerMemory.bytes();
+        if (more != 0) markerMemory.force(more);
+    }
+
+    /** A node with a thousand shards has no heap for all that each could keep. Call it with the lock. */
+    private void relieveMarkers() throws IOException {
+        if (markerBudget.usedBytes() > markerBudget.limitBytes())
+            ledger.markers().fileEarly();
     }
 
     private void unlockIfHeld() {
@@ -611,7 +626,7 @@ final class PrimaryShard implements Primary {
             synchronized (this) {
                 state = State.STOPPED;
             }
-            countReceipts();
+            countLedger();
         } finally {
             lock.unlock();
         }

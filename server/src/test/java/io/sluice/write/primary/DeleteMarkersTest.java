@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.catalog.Rebuild;
 import io.sluice.index.folder.SegmentFiles;
+import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryClaim;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.shard.CommitPoint;
 import io.sluice.write.Operation;
 import io.sluice.write.WriteCondition;
@@ -64,6 +67,32 @@ class DeleteMarkersTest {
         assertThat(rig.primary.changed()).isTrue();
         assertThat(rig.publish().files()).isEmpty();
         assertThat(rig.write(index("item-1", "{}", external(5))).getFirst()).startsWith("CREATED v5");
+    }
+
+    @Test
+    void recentOnesAreCountedAndLeaveTheHeapEarlyOnceTheNodeHasTooMany() throws IOException {
+        MemoryBudget account = rig.budget.beside("writes.markers", 0);
+        each(900, i -> delete("d" + i, external(9)));
+        rig.publish();
+        assertThat(account.usedBytes()).isGreaterThan(100_000);
+
+        try (MemoryClaim otherShards = account.open()) {
+            otherShards.force(account.limitBytes() + 1);
+            rig.failOver();
+            each(100, i -> delete("e" + i, external(9)));
+        }
+        assertThat(account.usedBytes()).isZero();
+        assertThat(each(900, i -> index("d" + i, "{}", external(5)))).containsOnly("conflict");
+    }
+
+    @Test
+    void manyRecentOnesLeaveAQuietShardsManifestAsTheyExpire() throws IOException {
+        each(900, i -> delete("d" + i, external(9)));
+        rig.publish();
+        rig.pass(SafetyTimes.BATCH_OUTCOME_KEPT);
+        rig.publish();
+        rig.pass(2 * HOUR);
+        assertThat(rig.primary.changed()).isTrue();
     }
 
     @Test
