@@ -85,6 +85,21 @@ final class MemoryIT {
     }
 
     @Test
+    void primariesAndDictionariesAreInTheLedger() {
+        String writer = CLUSTER.primaryOf("small", 0);
+        CLUSTER.callOn(writer, "POST", "/_analyze", "{\"analyzer\": \"smartcn\", \"text\": \"oak\"}")
+                .ok();
+        eventually(() -> {
+            JsonNode accounts =
+                    CLUSTER.get("/_nodes/" + writer + "/stats/breaker").ok().at("/nodes/" + writer + "/breakers");
+            assertThat(accounts.at("/writes.primaries/estimated_size_in_bytes").asLong())
+                    .isGreaterThan(50_000);
+            assertThat(accounts.at("/dictionaries/estimated_size_in_bytes").asLong())
+                    .isGreaterThan(7_000_000);
+        });
+    }
+
+    @Test
     void multiGetsOfHalfAGigabyteEachReturnSomeDocumentsAndRefuseTheRest() {
         String ids = IntStream.range(0, 10_000)
                 .mapToObj(i -> "\"" + i % LARGE_DOCUMENTS + "\"")

@@ -11,6 +11,8 @@ import io.sluice.load.Admission;
 import io.sluice.load.LoadMeter;
 import io.sluice.load.LoopBacklog;
 import io.sluice.mapping.Schemas;
+import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.memory.Account;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.runtime.Clock;
@@ -103,6 +105,8 @@ public final class SearchService implements AutoCloseable {
         repeat(fixedViews::closeExpired);
         repeat(local::closeExpiredViews);
         repeat(() -> schemas.synonyms().tend(local::heldLeases));
+        Account dictionaries = memory.account("dictionaries");
+        repeat(() -> dictionaries.set(Analyzers.dictionaryBytes()));
         repeat(() -> counts().forget(shard -> catalog.current().byUuid(shard.indexUuid()) == null));
         OrphanedLeases orphans = new OrphanedLeases(cluster, transport, fixedViews::livesHere, local::release);
         repeat(OrphanedLeases.INTERVAL, () -> orphans.review(local.heldLeases()));

@@ -102,6 +102,11 @@ public final class Analyzers {
         return new Analyzers(settings, maxNgramDiff, maxShingleDiff, edition, sets);
     }
 
+    /** What the dictionaries of the languages that have been named take. They stay until the process ends. */
+    public static long dictionaryBytes() {
+        return DictionarySteps.loadedBytes();
+    }
+
     public Edition edition() {
         return edition;
     }

@@ -28,14 +28,26 @@ final class DictionarySteps {
     /** Lucene lists all the parts of a token before a meter sees the first. */
     private static final int LONGEST_COMPOUND = 255;
 
+    private static final int BYTES_OF_CHINESE = 8 << 20;
+
+    /** Lucene keeps that dictionary for the whole process. */
+    private static volatile boolean usesChinese;
+
     private DictionarySteps() {}
 
+    static long loadedBytes() {
+        return usesChinese ? BYTES_OF_CHINESE : 0;
+    }
+
     static Analyzer chinese(JsonOptions options) {
+        usesChinese = true;
         return new SmartChineseAnalyzer(chineseStopWords(options));
     }
 
     static Supplier<Tokenizer> tokenizer(JsonOptions options) {
-        return options.requireText("type").equals("path_hierarchy") ? paths(options) : HMMChineseTokenizer::new;
+        if (options.requireText("type").equals("path_hierarchy")) return paths(options);
+        usesChinese = true;
+        return HMMChineseTokenizer::new;
     }
 
     static Filter filter(JsonOptions options) {

@@ -26,6 +26,10 @@ final class PrimaryMemory {
 
     private static final Logger LOG = LoggerFactory.getLogger(PrimaryMemory.class);
 
+    /** Lucene's writer, and the shard's queue, log and publisher. It is 50 KB until the first write. Its segments count apart. */
+    private static final int BYTES_FOR_A_PRIMARY = 80 << 10;
+
+    private final Account primaries;
     private final Account unflushed;
     private final Account amended;
     private final Account receipts;
@@ -36,6 +40,7 @@ final class PrimaryMemory {
     private final Set<ShardDocuments> shards = ConcurrentHashMap.newKeySet();
 
     PrimaryMemory(MemoryLedger ledger) {
+        primaries = ledger.account("writes.primaries");
         unflushed = ledger.account("writes.unflushed", ledger.heapBytes() / 8);
         amended = ledger.account("writes.amendments", ledger.heapBytes() / 16);
         receipts = ledger.account("writes.receipts", ledger.heapBytes() / 8);
@@ -115,12 +120,12 @@ final class PrimaryMemory {
     }
 
     void add(ShardDocuments documents) {
-        open.add(documents);
+        if (open.add(documents)) primaries.force(BYTES_FOR_A_PRIMARY);
         shards.add(documents);
     }
 
     void remove(ShardDocuments documents) {
-        open.remove(documents);
+        if (open.remove(documents)) primaries.release(BYTES_FOR_A_PRIMARY);
         shards.remove(documents);
     }
 
