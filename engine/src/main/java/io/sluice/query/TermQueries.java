@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
@@ -50,11 +51,11 @@ record TermQueries(QueryScope scope) {
         if (!body.get(name).isArray())
             throw options.error(
                     "needs an array of values. Only a search may have a lookup in its place, with [index], [id] and [path]");
-        return anyOf(name, body.get(name), options.texts(name));
+        return anyOf(name, options.get(name), () -> options.texts(name));
     }
 
     Query ids(JsonOptions options) {
-        return anyOf("_id", options.get("values"), options.texts("values"));
+        return anyOf("_id", options.get("values"), () -> options.texts("values"));
     }
 
     Query range(String name, JsonOptions options) {
@@ -124,17 +125,20 @@ record TermQueries(QueryScope scope) {
         return UnlistedExistsQuery.ifNeeded(scope.schema(), field);
     }
 
-    private Query anyOf(String name, @Nullable JsonNode source, List<String> values) {
+    /** @param values reads the source, which a list that is shared already can do without */
+    private Query anyOf(String name, @Nullable JsonNode source, Supplier<List<String>> values) {
+        int size = source == null ? 0 : source.isArray() ? source.size() : 1;
         int limit = scope.schema().rules().maxTerms();
-        if (values.size() > limit) {
-            throw SluiceException.illegalArgument("The number of terms [" + values.size()
+        if (size > limit) {
+            throw SluiceException.illegalArgument("The number of terms [" + size
                     + "] used in the Terms Query request has exceeded the allowed maximum of [" + limit
                     + "]. This maximum can be set by changing the [index.max_terms_count] index level setting.");
         }
-        if (source != null && values.size() >= QueryMemory.LEAST_SHARED_VALUES)
-            return on(name, field -> scope.memory().ofList(source, readingOf(field), () -> anyOf(field, values)));
-        QueryMemory.onValues(values);
-        return on(name, field -> values.isEmpty() ? MatchNoDocsQuery.INSTANCE : anyOf(field, values));
+        if (source != null && size >= QueryMemory.LEAST_SHARED_VALUES && scope.field(name) != null)
+            return on(name, field -> scope.memory().ofList(source, readingOf(field), () -> anyOf(field, values.get())));
+        List<String> few = values.get();
+        if (size < QueryMemory.LEAST_SHARED_VALUES) QueryMemory.onValues(few);
+        return on(name, field -> few.isEmpty() ? MatchNoDocsQuery.INSTANCE : anyOf(field, few));
     }
 
     /** A field that takes its terms as they are given makes the same of a list in every index. */

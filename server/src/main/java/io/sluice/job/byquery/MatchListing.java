@@ -10,12 +10,14 @@ import io.sluice.write.MatchPage;
 import io.sluice.write.PublishedMatches;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.route.RequestAge;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,9 @@ import java.util.stream.Stream;
 final class MatchListing {
     /** What a part of the list is meant to hold, however many shards there are. */
     static final int PART_MATCHES = 65_536;
+
+    /** Each shard parses its own copy of the query, so a long one goes to a few at a time. All at once could never find room. */
+    private static final int MOST_BYTES_ASKED = 8 << 20;
 
     private final JobMeans means;
     private final List<MatchSource> sources;
@@ -193,10 +198,16 @@ final class MatchListing {
     private SortedMap<Integer, CompletableFuture<ShardReply>> ask(
             SortedMap<Integer, PublishedMatches> questions, RequestAge age) {
         SortedMap<Integer, CompletableFuture<ShardReply>> replies = new TreeMap<>();
+        Queue<CompletableFuture<?>> underWay = new ArrayDeque<>();
         questions.forEach((source, question) -> {
             ShardId shard = sources.get(source).shard();
             IndexMetadata index = means.indexOf(shard);
-            if (index != null) replies.put(source, means.router().find(index, shard, question, age));
+            if (index == null) return;
+            while (underWay.size() > MOST_BYTES_ASKED / question.costBytes())
+                underWay.remove().exceptionally(_ -> null).join();
+            CompletableFuture<ShardReply> reply = means.router().find(index, shard, question, age);
+            replies.put(source, reply);
+            underWay.add(reply);
         });
         return replies;
     }
