@@ -70,7 +70,8 @@ public record Keyring(@Tag(1) List<ApiKey> keys, @Tag(2) List<NamedRole> roles) 
         for (ApiKey ended : endedLately(now)) {
             if (inUse.test(ended)) continue;
             bytes += ended.bytes();
-            if (bytes <= MAX_KEY_BYTES) next.add(ended);
+            // Its jobs end within seconds, and until then their runners must find it.
+            if (bytes <= MAX_KEY_BYTES || hasJobs.test(ended)) next.add(ended);
         }
         return new Keyring(next, roles);
     }

@@ -121,6 +121,7 @@ final class KeyringTest {
         Keyring revoked = keys[0].revoking(keys[0].keys(), 2, false);
 
         assertThat(revoked.with(large("admin", 3), true, 3, _ -> false).keys()).hasSize(most);
+        assertThat(revoked.with(large("admin", 3), true, 3, _ -> true).keys()).hasSize(most + 1);
         assertThat(revoked.with(large("admin", 8 * DAY), true, 8 * DAY, _ -> false)
                         .keys())
                 .hasSize(1);
