@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A word of {@code combined_fields}. Its frequency and a document's length are each the weighted sum of those in its fields. */
 final class CombinedWord implements ListedWord {
+    /** A condition for any two of its fields grows with the square of their number. */
+    private static final int MOST_FIELDS_IN_PAIRS = 12;
+
     private static final int MOST_FIELDS = 6;
 
     /** Makes a {@link TermWord} list frequencies. */
@@ -106,7 +109,7 @@ final class CombinedWord implements ListedWord {
             each.add(new Condition.HasTerm(place.term));
             if (least > 0) alone.add(new TermWord(place.term, inOneField(place.weight)).reaching(least));
         }
-        if (alone.isEmpty()) return new Condition.Any(each);
+        if (alone.isEmpty() || each.size() > MOST_FIELDS_IN_PAIRS) return new Condition.Any(each);
         if (each.size() > 1) alone.add(Condition.atLeast(2, each));
         return new Condition.Any(alone);
     }

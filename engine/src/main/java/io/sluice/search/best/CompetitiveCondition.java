@@ -1,5 +1,7 @@
 package io.sluice.search.best;
 
+import io.sluice.search.match.OpeningCost;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.best.Formula.Best;
 import io.sluice.search.best.Formula.Bonus;
 import io.sluice.search.best.Formula.Node;
@@ -22,6 +24,16 @@ final class CompetitiveCondition {
     /** The conditions for so many optional parts go through every set of them. Of more, only the lightest are left out. */
     private static final int MOST_PARTS_IN_SETS = 4;
 
+    /** Beyond a few for each word. Each level of a formula multiplies its parts' conditions, and so many cost more than they spare. */
+    private static final int MOST_STEPS = 1_024;
+
+    private static final int STEPS_FOR_A_WORD = 4;
+
+    /** What is left for the plan in hand. Once it is spent, the rest of the plan is not made, and all of it is dropped. */
+    private static final class Budget {
+        long steps;
+    }
+
     private record Part(Node node, double most) {}
 
     private final List<ListedWord> words;
@@ -29,19 +41,45 @@ final class CompetitiveCondition {
     /** Whether its conditions may have documents that do not match, as those for an optional part may. */
     private final boolean loose;
 
+    private final Budget budget;
+    private boolean leastScoreIsTooDear;
+    private boolean matchingIsTooDear;
+
     CompetitiveCondition(List<ListedWord> words) {
-        this(words, false);
+        this(words, false, new Budget());
     }
 
-    private CompetitiveCondition(List<ListedWord> words, boolean loose) {
+    private CompetitiveCondition(List<ListedWord> words, boolean loose, Budget budget) {
         this.words = words;
         this.loose = loose;
+        this.budget = budget;
     }
 
-    /** Null unless conditions can say what the formula matches. */
+    /** Null unless few enough conditions can say what the formula matches. They ignore the score if it would take too many. */
     @Nullable
     Condition of(Node root, float least) throws IOException {
-        return isPlain(root) ? reaching(root, least) : null;
+        if (matchingIsTooDear || !isPlain(root)) return null;
+        if (least > 0 && !leastScoreIsTooDear) {
+            Condition scoring = withinBudget(root, least);
+            if (scoring != null) return scoring;
+            leastScoreIsTooDear = true;
+        }
+        Condition matching = withinBudget(root, 0);
+        matchingIsTooDear = matching == null;
+        return matching;
+    }
+
+    private @Nullable Condition withinBudget(Node root, float least) throws IOException {
+        RequestWork.checkIn();
+        budget.steps = MOST_STEPS + (long) STEPS_FOR_A_WORD * words.size();
+        Condition condition = reaching(root, least);
+        return budget.steps < 0 ? null : condition;
+    }
+
+    /** For one that may hold many others. */
+    private Condition paidFor(Condition condition) {
+        budget.steps -= Math.max(0, OpeningCost.listsOf(List.of(condition), budget.steps + 1) - 1);
+        return condition;
     }
 
     private boolean isPlain(Node node) {
@@ -103,10 +141,10 @@ final class CompetitiveCondition {
     }
 
     private Condition reaching(Node node, double least) throws IOException {
-        if (least > 0 && isHopeless(most(node), least)) return NOBODY;
+        if (--budget.steps < 0 || (least > 0 && isHopeless(most(node), least))) return NOBODY;
         return switch (node) {
-            case One one when loose -> words.get(one.word()).around((float) least);
-            case One one -> words.get(one.word()).reaching((float) least);
+            case One one when loose -> paidFor(words.get(one.word()).around((float) least));
+            case One one -> paidFor(words.get(one.word()).reaching((float) least));
             case Best best when isAChoice(best) -> anyReaching(best.parts(), least);
             case Best best when best.parts().size() > MOST_PARTS_IN_SETS -> bestReaching(best, least);
             case Best best -> someReaching(best.parts(), least);
@@ -119,7 +157,7 @@ final class CompetitiveCondition {
     private Condition withOrWithout(Bonus bonus, double least) throws IOException {
         double sum = most(bonus) * ScorePasses.SLACK;
         Condition helped = reaching(bonus.required(), restOf(least, sum - most(bonus.required())));
-        Condition help = new CompetitiveCondition(words, true)
+        Condition help = new CompetitiveCondition(words, true, budget)
                 .reaching(bonus.optional(), restOf(least, sum - most(bonus.optional())));
         return any(List.of(reaching(bonus.required(), least), all(List.of(helped, help))));
     }
@@ -158,7 +196,7 @@ final class CompetitiveCondition {
     private Condition enoughReaching(Sum sum, double least) throws IOException {
         List<Condition> each = new ArrayList<>();
         for (Part part : weightiestFirst(sum.parts())) each.add(reaching(part.node, 0));
-        Condition enough = Condition.atLeast(sum.least(), each);
+        Condition enough = paidFor(Condition.atLeast(sum.least(), each));
         return least > 0 ? all(List.of(someReaching(sum.parts(), least), enough)) : enough;
     }
 

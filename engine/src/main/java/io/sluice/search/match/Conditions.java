@@ -58,6 +58,9 @@ public final class Conditions {
     private final SegmentColumns columns;
     private final Map<Query, Query> rewritten;
 
+    /** How often the clause that is being compiled may be opened, since those around it are spelled out. */
+    private long timesOpened = 1;
+
     public Conditions(StoppableSearcher searcher, ShardTermStates termStates, SegmentColumns columns) {
         this(searcher, termStates, columns, new HashMap<>(4));
     }
@@ -175,8 +178,7 @@ public final class Conditions {
             case Spellings word -> any(word.terms());
             case DisjunctionMaxQuery best -> any(best.getDisjuncts());
             case BooleanQuery bool when bool.getMinimumNumberShouldMatch() <= 1 -> all(bool);
-            case BooleanQuery bool
-            when isSpelledOut(bool) -> termStates.mayOpen(repeatsIn(bool)) ? all(bool) : whole(searcher.rewrite(bool));
+            case BooleanQuery bool when isSpelledOut(bool) -> mayRepeat(bool) ? all(bool) : whole(searcher.rewrite(bool));
             default -> {
                 MultiTermQuery set = setBehind(query);
                 yield set != null ? compile(set) : whole(query);
@@ -230,28 +232,25 @@ public final class Conditions {
         return optional.size() <= MOST_SPELLED_OUT && OpeningCost.areLow(optional);
     }
 
-    /** About how many more terms it opens than it has. */
-    private static long repeatsIn(BooleanQuery bool) {
-        long[] terms = {0};
-        for (Query clause : bool.getClauses(Occur.SHOULD)) {
-            clause.visit(new QueryVisitor() {
-                @Override
-                public void consumeTerms(Query leaf, Term... own) {
-                    terms[0] += own.length;
-                }
-            });
-        }
-        return terms[0] * (bool.getClauses(Occur.SHOULD).size() - 2);
+    /** Charges the search for about how many more clauses it opens than it has. Those of any kind count. */
+    private boolean mayRepeat(BooleanQuery bool) {
+        Collection<Query> optional = bool.getClauses(Occur.SHOULD);
+        long lists = 0;
+        for (Query clause : optional) lists += OpeningCost.listsOf(clause);
+        return termStates.mayOpen(timesOpened * lists * Math.max(0, optional.size() - 2));
     }
 
     private Condition atLeast(int least, Collection<Query> queries) throws IOException {
         record Ranked(Condition condition, long docs) {}
         List<Ranked> members = new ArrayList<>();
+        long around = timesOpened;
+        timesOpened *= Math.max(1, queries.size() - 1);
         for (Query query : queries) {
             Condition member = compile(query);
             members.add(new Ranked(
                     member, searcher.getLeafContexts().isEmpty() ? 0 : MatchList.bound(member, termStates.largest())));
         }
+        timesOpened = around;
         members.sort(Comparator.comparingLong(Ranked::docs));
         return Condition.atLeast(least, members.stream().map(Ranked::condition).toList());
     }

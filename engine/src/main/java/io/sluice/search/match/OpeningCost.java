@@ -71,6 +71,11 @@ public final class OpeningCost {
         };
     }
 
+    /** The same for a plan that has no segment yet. A member that it holds several times is opened, and counts, each time. */
+    public static long listsOf(List<Condition> conditions, long most) {
+        return listsOf(conditions, 0, most);
+    }
+
     /** The memory that opening them takes, as a number of lists of postings. It may stop counting once that is above the most. */
     static long listsOf(List<Condition> conditions, int maxDoc, long most) {
         long lists = 0;
@@ -78,7 +83,7 @@ public final class OpeningCost {
             long left = most - lists;
             lists += switch (conditions.get(i)) {
                 case Condition.All all -> listsOf(all.required(), maxDoc, left) + listsOf(all.excluded(), maxDoc, left);
-                case Condition.Any any -> listsOf(any.members(), maxDoc, left);
+                case Condition.Any any -> Math.max(1, listsOf(any.members(), maxDoc, left));
                 case Condition.HasChild nested -> listsOf(List.of(nested.child()), maxDoc, left);
                 case Condition.Hinted hinted -> listsOf(List.of(hinted.condition()), maxDoc, left);
                 case Condition.Other other -> listsOf(other.weight().getQuery(), maxDoc);
@@ -86,6 +91,10 @@ public final class OpeningCost {
             };
         }
         return lists;
+    }
+
+    static long listsOf(Query query) {
+        return listsOf(query, 0);
     }
 
     private static long listsOf(Query query, int maxDoc) {
