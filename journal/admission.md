@@ -82,6 +82,8 @@ All slow searches shared one set of seats, so an ordinary one that cost 5 ms cou
 
 In `QueueRig`, over half of 130 searches of 4 s are refused within 8 s, and 130 of 250 ms are all answered. Beside 64 clients with searches of 2 s, which come again the instant that they are refused, no ordinary search is refused. Their p99.9 is 46 ms, but **the slowest still takes 3.4 s**.
 
+The rule of 25 s has since been [replaced](slow-crowds.md).
+
 Three drafts starved the queue for seats, since each newcomer took a seat as it came free. And counting trials did not find a crowd, which takes most of their time but is few of them.
 
 ## 300 machines, with starved ones

@@ -14,8 +14,11 @@ final class Flow {
     /** It counts as so many starts. */
     private static final int WEIGHT_OF_A_GUESS = 8;
 
-    /** The caller is null in the flows of all who have few jobs waiting. */
-    record Key(@Nullable Caller caller, SearchJobKind kind, int level) {}
+    /**
+     * @param caller null in the flows of all who have few jobs waiting
+     * @param ofCrowd whether its jobs are of {@link LongJobs the crowd}, or are likely to prove long
+     */
+    record Key(@Nullable Caller caller, SearchJobKind kind, int level, boolean ofCrowd) {}
 
     final Key key;
     /** Jobs that have not started. */
@@ -41,6 +44,8 @@ final class Flow {
 
     /** Its share, and its lead, are those of a quick flow halved so often. */
     int halvings() {
+        // Most of a crowd's newcomers will be refused, and their work is then lost.
+        if (key.ofCrowd()) return key.level() < MAX_HALVINGS ? MAX_HALVINGS : MAX_HALVINGS - 1;
         return Math.min(key.level(), MAX_HALVINGS);
     }
 

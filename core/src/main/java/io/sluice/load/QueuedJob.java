@@ -28,6 +28,19 @@ public abstract class QueuedJob {
     /** Whether it cannot be evicted, as long as it is on trial or for good. */
     boolean keepsSeat;
 
+    /** Null unless it is long. */
+    @Nullable
+    LongLine line;
+
+    /** Whether it runs only while no other job can, so that older ones end first. */
+    boolean isHeld;
+
+    /** Whether it was evicted only to be refused. */
+    boolean isHopeless;
+
+    /** How far it had got when it had to start over. */
+    long lostNanos;
+
     long addedAtNanos;
     long allowedNanos;
     /** By the clock, in its turns. */
@@ -36,6 +49,9 @@ public abstract class QueuedJob {
     long checkAfterNanos;
 
     long chargedUntilNanos;
+
+    private boolean hasShape;
+    private int shape;
 
     protected QueuedJob(SearchJobKind kind, Caller caller) {
         this.kind = kind;
@@ -56,6 +72,48 @@ public abstract class QueuedJob {
 
     /** The processor time that it has used since it started. */
     protected abstract long cpuNanos();
+
+    /** How long it is wanted, from when it was added. */
+    protected long patienceNanos() {
+        return Long.MAX_VALUE;
+    }
+
+    /** Of long jobs, the one with the lowest ends first. The jobs of one search have the same on every node. */
+    protected long seniority() {
+        return addedAtNanos;
+    }
+
+    /** The same for jobs that are likely to cost about the same. It is asked once at most, and of few quick jobs. */
+    protected int shape() {
+        return 0;
+    }
+
+    /** Whether it has ended because it was no longer wanted. */
+    protected boolean wasCutShort() {
+        return false;
+    }
+
+    final int knownShape() {
+        if (!hasShape) shape = 31 * shape() + kind.ordinal();
+        hasShape = true;
+        return shape;
+    }
+
+    final boolean isOlderThan(QueuedJob other) {
+        return seniority() < other.seniority();
+    }
+
+    final long nanosLeft(long now) {
+        return patienceNanos() - (now - addedAtNanos);
+    }
+
+    final double partOfTimeUsed(long now) {
+        return (double) (now - addedAtNanos) / (double) Math.max(1, patienceNanos());
+    }
+
+    final boolean standsStill() {
+        return state == State.WAITING || state == State.PAUSED;
+    }
 
     /** 0 for a quick job. Each further level takes three doublings. */
     final int level() {

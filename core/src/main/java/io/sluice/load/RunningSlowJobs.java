@@ -2,6 +2,7 @@ package io.sluice.load;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -15,12 +16,6 @@ final class RunningSlowJobs {
     private static final int SPARE_SEATS = 7;
     private static final double KEPT_EACH_TRIAL = 15.0 / 16;
 
-    /** Until so many long jobs have ended, they are taken to cost less than they have. The cheap ones among them may be about to end. */
-    private static final int ENDS_ASSUMED = 6;
-
-    /** What long jobs cost is remembered over about so many. */
-    private static final double ENDS_REMEMBERED = 64;
-
     private final int threads;
     private final HeavyCallers callers;
     private final BooleanSupplier shortOfMemory;
@@ -28,9 +23,6 @@ final class RunningSlowJobs {
     private int onTrial;
     /** The work of recent trials that found a long job, less that of those which ended. */
     private double crowdNanos;
-
-    private double longWorkNanos;
-    private double longEnds;
 
     RunningSlowJobs(int threads, HeavyCallers callers, BooleanSupplier shortOfMemory) {
         this.callers = callers;
@@ -65,34 +57,15 @@ final class RunningSlowJobs {
         crowdNanos = KEPT_EACH_TRIAL * crowdNanos + (double) job.allowedNanos / 2;
     }
 
-    void onRan(QueuedJob job, long nanos) {
-        if (job.isLong()) longWorkNanos += (double) nanos;
-    }
-
     void onEnded(QueuedJob job) {
         remove(job);
-        if (job.isLong()) {
-            double kept = 1 - 1 / ENDS_REMEMBERED;
-            longEnds = longEnds * kept + 1;
-            longWorkNanos *= kept;
-        } else {
-            crowdNanos = KEPT_EACH_TRIAL * crowdNanos - (double) job.allowedNanos / 4;
-        }
+        if (!job.isLong()) crowdNanos = KEPT_EACH_TRIAL * crowdNanos - (double) job.allowedNanos / 4;
         // The next crowd may be nothing like this one.
-        if (seated.isEmpty()) {
-            crowdNanos = 0;
-            longWorkNanos = 0;
-            longEnds = 0;
-        }
+        if (seated.isEmpty()) crowdNanos = 0;
     }
 
-    /** The time from one long job's end to the next, if they had all the threads. */
-    double stepNanos() {
-        return longWorkNanos / (longEnds + ENDS_ASSUMED) / threads;
-    }
-
-    /** For jobs on trial, and as many for long ones. */
-    int limit() {
+    /** For jobs on trial, and as many for each {@link LongLine}. */
+    private int limit() {
         return 2 * threads + SPARE_SEATS;
     }
 
@@ -104,8 +77,12 @@ final class RunningSlowJobs {
         return job.keepsSeat && job.isLong();
     }
 
-    private boolean hasSeatForLongJob() {
-        return count(RunningSlowJobs::hasLongSeat) < limit();
+    private boolean hasSeatForLongJob(QueuedJob job) {
+        int taken = 0;
+        for (QueuedJob other : seated) {
+            if (hasLongSeat(other) && Objects.equals(other.line, job.line)) taken++;
+        }
+        return taken < limit();
     }
 
     /** Whether the seats for trials go mostly to long jobs. */
@@ -115,6 +92,7 @@ final class RunningSlowJobs {
 
     /** While their seats are all taken, the trial that is furthest goes on first. That frees a seat, and soon shows a crowd. */
     boolean goesBefore(QueuedJob job, QueuedJob other) {
+        if (job.isHeld) return job.isOlderThan(other);
         return (!job.isLong() && onTrial >= limit())
                 ? job.doublings > other.doublings
                 : job.doublings < other.doublings;
@@ -130,7 +108,7 @@ final class RunningSlowJobs {
         // One that took each seat as it came free would keep the queue for them waiting for ever.
         boolean othersWait = !job.flow().fresh.isEmpty();
         if (!job.isLong()) return hasCrowd() && (onTrial > limit() || (othersWait && job.doublings > 1));
-        job.keepsSeat = !othersWait && hasSeatForLongJob();
+        job.keepsSeat = !othersWait && hasSeatForLongJob(job);
         return !job.keepsSeat
                 && (!isNegligible(job) || count(it -> it.isLong() && !it.keepsSeat && it.kind == job.kind) > threads);
     }
@@ -142,9 +120,10 @@ final class RunningSlowJobs {
     }
 
     /** Any job may come to need a trial. So none starts while jobs of its kind that will soon end have those seats. */
-    boolean mayStart(Flow.Key flow) {
+    boolean mayStart(QueuedJob first) {
+        Flow.Key flow = first.flow().key;
         if (shortOfMemory.getAsBoolean()) return flow.level() == 0 || seated.size() < threads;
-        if (flow.level() > 1) return hasSeatForLongJob();
+        if (flow.level() > 1) return hasSeatForLongJob(first);
         if (flow.level() == 1) return count(job -> job.keepsSeat && !job.isLong()) < threads;
         return onTrial < limit() || hasCrowd() || count(job -> job.kind == flow.kind() && !job.isLong()) < threads;
     }

@@ -12,17 +12,26 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Jobs wait in {@link Flow}s, by kind, by caller and by what they have cost so far, and the flow that has had least of its share goes
  * next. A job that outruns its allowance is allowed twice as much, behind the cheaper ones, and the costlier flows have smaller shares. So a
- * slow search gives way whoever sent it, and nothing has to foresee its cost.
+ * slow search gives way whoever sent it, and nothing has to foresee its cost. When {@link LongJobs} crowd, the oldest end first.
  */
 public final class SearchScheduler {
     /** How often {@link #tick} must be called while jobs wait. */
     public static final Duration TICK = Duration.ofMillis(2);
 
     private static final int IDLE_TIME_DISCOUNT = 8;
+    /** While no job is long, the shape of only one in so many is read. */
+    private static final int JOBS_FOR_A_SHAPE = 8;
+    /** For each thread. */
+    private static final int MOST_SET_ASIDE = 256;
+    /** For each thread. */
+    private static final int MOST_TRIALS_IN_VAIN = 4;
     /** Most jobs end sooner than another could be woken. */
     private static final long LEAST_TURN_NANOS = 1_000_000;
     /** For each thread. Flows that are closer than this do not interrupt each other. */
     private static final long GRAIN_NANOS = 4_000_000;
+
+    private static final String TOO_LATE =
+            "too busy: this search is slow, and other slow ones are ahead of it for longer than its timeout allows";
 
     /**
      * The paused jobs count as waiting.
@@ -35,6 +44,8 @@ public final class SearchScheduler {
     private final LongSupplier nanos;
     private final WaitingJobs line;
     private final RunningSlowJobs seats;
+    private final LongJobs longJobs;
+    private final SlowShapes slowShapes;
     private final List<QueuedJob> running = new ArrayList<>();
     private int paused;
     /** The furthest clock of a flow that was due. */
@@ -49,7 +60,9 @@ public final class SearchScheduler {
         this.nanos = nanos;
         HeavyCallers callers = new HeavyCallers();
         this.seats = new RunningSlowJobs(threads, callers, shortOfMemory);
-        this.line = new WaitingJobs(threads, callers, seats, nanos.getAsLong());
+        this.line = new WaitingJobs(threads, callers, nanos.getAsLong());
+        this.longJobs = new LongJobs(threads, nanos.getAsLong());
+        this.slowShapes = new SlowShapes(nanos.getAsLong());
     }
 
     public int threads() {
@@ -68,23 +81,95 @@ public final class SearchScheduler {
     /** The job gets a turn, now or later, or is refused. */
     public synchronized void add(QueuedJob job) {
         long now = nanos.getAsLong();
-        line.reviewIfDue(now);
+        reviewIfDue(now);
         job.addedAtNanos = now;
         job.allowedNanos = line.meterOf(job.kind).slowNanos();
-        enter(job, line.firstFlowOf(job.kind, job.caller, now), now);
+        if (isSurelyLong(job, now) && longJobs.lineFor(job).isFull(now)) makeLong(job, now);
+        enter(job, flowFor(job, now), now);
+    }
+
+    private Flow flowFor(QueuedJob job, long now) {
+        boolean ofCrowd = job.isLong() ? longJobs.isOfCrowd(job) : isLikelyLong(job);
+        return line.flowOf(job.kind, job.caller, job.level(), ofCrowd, now);
+    }
+
+    private boolean isLikelyLong(QueuedJob job) {
+        return longJobs.size() >= threads && slowShapes.isLikelyLong(job);
+    }
+
+    private boolean isSurelyLong(QueuedJob job, long now) {
+        return longJobs.size() >= threads && slowShapes.isSurelyLong(job, now);
+    }
+
+    /** Spares a job that has not started its trial. */
+    private void makeLong(QueuedJob job, long now) {
+        job.allowedNanos <<= QueuedJob.LEAST_LONG_DOUBLINGS - job.doublings;
+        job.doublings = QueuedJob.LEAST_LONG_DOUBLINGS;
+        longJobs.add(job, now);
+    }
+
+    private void reviewIfDue(long now) {
+        if (!line.endPeriodIfDue(now)) return;
+        if (longJobs.size() > threads) setAsideLikelyLong(now);
+        for (QueuedJob job : longJobs.review(now)) refuseHopeless(job, now);
+    }
+
+    /** A crowd that came all at once is still in the queues of cheaper jobs when its first have proved long. */
+    private void setAsideLikelyLong(long now) {
+        List<QueuedJob> found = new ArrayList<>();
+        for (Flow flow : line.flows()) {
+            for (QueuedJob job : flow.fresh) {
+                if (!job.isLong() && (flow.key.ofCrowd() ? isSurelyLong(job, now) : isLikelyLong(job))) found.add(job);
+            }
+        }
+        for (QueuedJob job : found) {
+            if (longJobs.size() >= MOST_SET_ASIDE * threads) return;
+            line.remove(job, false, now);
+            if (isSurelyLong(job, now)) makeLong(job, now);
+            join(job, flowFor(job, now));
+            line.add(job, now);
+        }
+    }
+
+    private void refuseHopeless(QueuedJob job, long now) {
+        if (job.state == QueuedJob.State.WAITING) {
+            line.remove(job, false, now);
+            refuse(job, TOO_LATE);
+            return;
+        }
+        job.flow().paused.remove(job);
+        paused--;
+        leaveLine(job);
+        job.isHopeless = true;
+        evict(job);
+    }
+
+    private void refuse(QueuedJob job, String reason) {
+        leaveLine(job);
+        line.countRefusal(job.kind, 1);
+        job.state = QueuedJob.State.ENDED;
+        job.onRefused(reason);
+    }
+
+    private static void leaveLine(QueuedJob job) {
+        if (job.line != null) job.line.remove(job);
+    }
+
+    private static void join(QueuedJob job, Flow flow) {
+        job.flow = flow;
+        flow.jobs++;
+        job.lostNanos = Math.max(job.lostNanos, job.ranNanos);
+        job.ranNanos = 0;
+        job.checkAfterNanos = job.allowedNanos;
+        job.isHeld = false;
     }
 
     private void enter(QueuedJob job, Flow flow, long now) {
-        if (!line.takes(job, flow, now)) {
-            line.countRefusal(job.kind, 1);
-            job.state = QueuedJob.State.ENDED;
-            job.onRefused(line.reasonFor(flow, now));
+        if (!line.takes(flow, now) || isTrialInVain(job, flow, now)) {
+            refuse(job, line.reasonFor(flow, now));
             return;
         }
-        job.flow = flow;
-        flow.jobs++;
-        job.ranNanos = 0;
-        job.checkAfterNanos = job.allowedNanos;
+        join(job, flow);
         if (!hasWaiting()) {
             if (running.size() < threads && job.level() == 0) {
                 giveTurn(job, now);
@@ -94,6 +179,14 @@ public final class SearchScheduler {
         }
         line.add(job, now);
         if (flow.fresh.size() == 1) rearrange(now);
+    }
+
+    /** A few are tried all the same, which shows when their shape has become cheap. */
+    private boolean isTrialInVain(QueuedJob job, Flow flow, long now) {
+        return flow.key.ofCrowd()
+                && !job.isLong()
+                && flow.fresh.size() >= MOST_TRIALS_IN_VAIN * threads
+                && longJobs.lineFor(job).isFull(now);
     }
 
     /** Time that nobody else wanted counts against no flow. */
@@ -106,6 +199,8 @@ public final class SearchScheduler {
     public synchronized boolean withdraw(QueuedJob job) {
         if (job.state != QueuedJob.State.WAITING) return false;
         line.remove(job, false, nanos.getAsLong());
+        leaveLine(job);
+        job.state = QueuedJob.State.ENDED;
         return true;
     }
 
@@ -119,6 +214,8 @@ public final class SearchScheduler {
             paused--;
         }
         if (job.level() > 0) seats.onEnded(job);
+        if (isOfNoteAsCheap(job)) slowShapes.onCheap(job, now);
+        if (job.line != null) job.line.onEnded(job);
         job.state = QueuedJob.State.ENDED;
         job.flow().jobs--;
         line.meterOf(job.kind).onEnded(job.ranNanos);
@@ -126,16 +223,26 @@ public final class SearchScheduler {
         fillTurns(now);
     }
 
+    /** One that was spared its trial may have been cheap after all. */
+    private boolean isOfNoteAsCheap(QueuedJob job) {
+        return (longJobs.size() > 0 || completed % JOBS_FOR_A_SHAPE == 0)
+                && (!job.isLong() || job.ranNanos < job.allowedNanos / 2)
+                && job.state != QueuedJob.State.STARTING_OVER
+                && !job.wasCutShort();
+    }
+
     /** For a job that was evicted. It waits for a seat, or is refused. */
     public synchronized void startOver(QueuedJob job) {
         job.flow().jobs--;
-        enter(job, job.flow(), nanos.getAsLong());
+        long now = nanos.getAsLong();
+        if (job.isHopeless) refuse(job, TOO_LATE);
+        else enter(job, flowFor(job, now), now);
     }
 
     /** Says whether jobs still wait. */
     public synchronized boolean tick() {
         long now = nanos.getAsLong();
-        line.reviewIfDue(now);
+        reviewIfDue(now);
         if (hasWaiting()) rearrange(now);
         return hasWaiting();
     }
@@ -151,10 +258,9 @@ public final class SearchScheduler {
             if (hasOutrun(job)) moveDown(job, now);
         }
         for (Flow flow : line.flows()) {
-            if (nextOf(flow) != null) least = Math.min(least, clockOf(flow));
+            if (nextOf(flow, false) != null) least = Math.min(least, clockOf(flow));
         }
-        if (least == Long.MAX_VALUE) return;
-        clock = Math.max(clock, least);
+        if (least != Long.MAX_VALUE) clock = Math.max(clock, least);
         do fillTurns(now);
         while (interruptOne());
     }
@@ -165,7 +271,7 @@ public final class SearchScheduler {
         flow.clock = clockOf(flow) + (elapsed << flow.halvings());
         job.chargedUntilNanos = now;
         job.ranNanos += elapsed;
-        seats.onRan(job, elapsed);
+        if (job.line != null) job.line.onRan(elapsed);
         onWorked(elapsed);
     }
 
@@ -188,19 +294,27 @@ public final class SearchScheduler {
     private void moveDown(QueuedJob job, long now) {
         job.doublings++;
         job.allowedNanos *= 2;
+        if (job.doublings == QueuedJob.LEAST_LONG_DOUBLINGS) {
+            slowShapes.onLong(job);
+            longJobs.add(job, now);
+        }
         job.flow().jobs--;
-        job.flow = line.flowOf(job.kind, job.caller, job.level(), now);
+        job.flow = flowFor(job, now);
         job.flow().jobs++;
         seats.onOutran(job);
         if (seats.mustLeave(job)) {
-            seats.remove(job);
             running.remove(job);
-            job.state = QueuedJob.State.STARTING_OVER;
-            job.onEvicted();
+            evict(job);
         } else {
             pause(job);
             job.flow().paused.addLast(job);
         }
+    }
+
+    private void evict(QueuedJob job) {
+        seats.remove(job);
+        job.state = QueuedJob.State.STARTING_OVER;
+        job.onEvicted();
     }
 
     private void pause(QueuedJob job) {
@@ -210,30 +324,51 @@ public final class SearchScheduler {
         job.onPause();
     }
 
-    private @Nullable QueuedJob nextOf(Flow flow) {
+    private @Nullable QueuedJob nextOf(Flow flow, boolean held) {
+        // In a flood some newcomer is always paused here, so those that must start over would never have their trial.
+        if (flow.key.level() == 1 && !held && !flow.fresh.isEmpty() && seats.mayStart(flow.fresh.getFirst()))
+            return flow.fresh.getFirst();
         QueuedJob first = null;
         for (QueuedJob job : flow.paused) {
-            if ((first == null || seats.goesBefore(job, first)) && seats.mayGoOn(job)) first = job;
+            if (job.isHeld == held && (first == null || seats.goesBefore(job, first)) && seats.mayGoOn(job))
+                first = job;
         }
-        if (first != null) return first;
-        return !flow.fresh.isEmpty() && seats.mayStart(flow.key) ? flow.fresh.getFirst() : null;
+        if (first != null || held || flow.fresh.isEmpty()) return first;
+        first = flow.fresh.getFirst();
+        if (!seats.mayStart(first)) return null;
+        if (!first.isLong()) return first;
+        for (QueuedJob job : flow.fresh) {
+            if (job.isOlderThan(first)) first = job;
+        }
+        return first;
     }
 
     private @Nullable QueuedJob next() {
         QueuedJob best = null;
         for (Flow flow : line.flows()) {
-            QueuedJob job =
-                    flow.jobs > 0 && (best == null || clockOf(flow) < clockOf(best.flow())) ? nextOf(flow) : null;
+            QueuedJob job = flow.jobs > 0 && (best == null || clockOf(flow) < clockOf(best.flow()))
+                    ? nextOf(flow, false)
+                    : null;
             if (job != null) best = job;
         }
         return best;
     }
 
+    private @Nullable QueuedJob oldestHeld() {
+        QueuedJob oldest = null;
+        for (Flow flow : line.flows()) {
+            QueuedJob job = nextOf(flow, true);
+            if (job != null && (oldest == null || job.isOlderThan(oldest))) oldest = job;
+        }
+        return oldest;
+    }
+
     private void fillTurns(long now) {
         while (running.size() < threads && hasWaiting()) {
             QueuedJob job = next();
+            if (job != null) clock = Math.max(clock, clockOf(job.flow()));
+            else job = oldestHeld();
             if (job == null) return;
-            clock = Math.max(clock, clockOf(job.flow()));
             if (job.state == QueuedJob.State.PAUSED) {
                 job.flow().paused.remove(job);
                 paused--;
@@ -252,13 +387,17 @@ public final class SearchScheduler {
         job.onTurn();
     }
 
-    /** Pauses the job whose flow is furthest ahead, if another flow is well behind that. */
+    /** Pauses a held job, or the one whose flow is furthest ahead if another flow is well behind that. */
     private boolean interruptOne() {
         QueuedJob due = next();
         if (due == null) return false;
         QueuedJob ahead = null;
         long furthest = clockOf(due.flow()) + GRAIN_NANOS * threads;
         for (QueuedJob job : running) {
+            if (job.isHeld) {
+                ahead = job;
+                break;
+            }
             boolean settled = job.ranNanos >= LEAST_TURN_NANOS;
             if (!settled || clockOf(job.flow()) < furthest) continue;
             ahead = job;

@@ -16,19 +16,14 @@ final class WaitingJobs {
     /** For each thread. Nobody expects a slow job soon, and each that came back would be tried as a quick one again. */
     private static final int MOST_SLOW_JOBS = 64;
 
-    /** A long job that starts later has little left of a search's usual 30 s. */
-    private static final double LATEST_START_NANOS = 25e9;
-
     private final int threads;
     private final Map<Flow.Key, Flow> flows = new LinkedHashMap<>();
     private final HeavyCallers callers;
-    private final RunningSlowJobs seats;
     private final List<KindMeter> meters;
     private long reviewedAt;
     private double refusedNanos;
 
-    WaitingJobs(int threads, HeavyCallers callers, RunningSlowJobs seats, long now) {
-        this.seats = seats;
+    WaitingJobs(int threads, HeavyCallers callers, long now) {
         this.callers = callers;
         this.threads = threads;
         this.meters = Stream.of(SearchJobKind.values()).map(KindMeter::new).toList();
@@ -48,11 +43,11 @@ final class WaitingJobs {
         return refusedNanos;
     }
 
-    Flow flowOf(SearchJobKind kind, Caller caller, int level, long now) {
-        Flow common = flowOf(new Flow.Key(null, kind, level), now);
+    Flow flowOf(SearchJobKind kind, Caller caller, int level, boolean ofCrowd, long now) {
+        Flow common = flowOf(new Flow.Key(null, kind, level, ofCrowd), now);
         Caller name = callers.nameOf(caller, now);
         if (name == null) return common;
-        Flow own = flowOf(new Flow.Key(name, kind, level), now);
+        Flow own = flowOf(new Flow.Key(name, kind, level, ofCrowd), now);
         // Dividing a short queue would spare nobody much, and hide its length from those who ask for a quote.
         return level > 0 || !own.fresh.isEmpty() || isHalfFull(common, now) ? own : common;
     }
@@ -67,7 +62,7 @@ final class WaitingJobs {
     }
 
     Flow firstFlowOf(SearchJobKind kind, Caller caller, long now) {
-        return flowOf(kind, caller, 0, now);
+        return flowOf(kind, caller, 0, false, now);
     }
 
     /** Of those that a call of that kind may join. */
@@ -108,20 +103,9 @@ final class WaitingJobs {
     }
 
     /** Quick jobs are rationed where their searches enter. This only stops what gets past that. */
-    boolean takes(QueuedJob job, Flow flow, long now) {
+    boolean takes(Flow flow, long now) {
         if (flow.key.level() == 0) return levelOf(flow, now) < Congestion.LIMIT;
-        return flow.fresh.size() < MOST_SLOW_JOBS * threads && !startsTooLate(job, flow, now);
-    }
-
-    /** For the last in its queue. */
-    private boolean startsTooLate(QueuedJob job, Flow flow, long now) {
-        if (!job.isLong() || flow.fresh.size() <= seats.limit()) return false;
-        // The other queues of long jobs move as fast as this one, until they are empty.
-        int ahead = 0;
-        for (Flow other : flows.values()) {
-            if (other.key.level() > 1) ahead += Math.min(other.fresh.size(), flow.fresh.size());
-        }
-        return (double) (now - job.addedAtNanos) + ahead * seats.stepNanos() > LATEST_START_NANOS;
+        return flow.fresh.size() < MOST_SLOW_JOBS * threads;
     }
 
     void countRefusal(SearchJobKind kind, double jobs) {
@@ -157,29 +141,19 @@ final class WaitingJobs {
         callers.change(job.caller, 1);
     }
 
-    /** A job that does not start has ended. */
     void remove(QueuedJob job, boolean starts, long now) {
         job.flow().remove(job, starts, now);
         meterOf(job.kind).waiting--;
         callers.change(job.caller, -1);
-        if (starts) return;
-        job.state = QueuedJob.State.ENDED;
-        job.flow().jobs--;
+        if (!starts) job.flow().jobs--;
     }
 
-    /** Call it often. What a crowd of long jobs costs shows only as they run, so those that prove hopeless are refused then. */
-    void reviewIfDue(long now) {
-        if (now - reviewedAt < PERIOD_NANOS) return;
+    /** Call it often. Says whether a period has ended. */
+    boolean endPeriodIfDue(long now) {
+        if (now - reviewedAt < PERIOD_NANOS) return false;
         reviewedAt = now;
         flows.values().removeIf(flow -> flow.isUnused(now));
-        for (Flow flow : flows.values()) {
-            flow.endPeriod();
-            while (!flow.fresh.isEmpty() && startsTooLate(flow.fresh.getLast(), flow, now)) {
-                QueuedJob newest = flow.fresh.getLast();
-                remove(newest, false, now);
-                newest.onRefused(reasonFor(flow, now));
-                countRefusal(newest.kind, 1);
-            }
-        }
+        for (Flow flow : flows.values()) flow.endPeriod();
+        return true;
     }
 }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** A {@link SearchScheduler} with two threads, its {@link Admission} and its clients, in simulated time. */
@@ -22,6 +23,8 @@ final class QueueRig {
     static final class Client {
         double perSecond;
         int refused;
+        int timedOut;
+        IntSupplier shape = () -> 0;
         Supplier<Caller> caller = () -> Caller.NONE;
 
         private final SearchJobKind kind;
@@ -29,6 +32,9 @@ final class QueueRig {
         private final List<Long> took = new ArrayList<>();
         private int idleConnections;
         private boolean once;
+        private double spread = 1;
+        private double timeoutSeconds = 30;
+        private boolean givesUp;
 
         private Client(SearchJobKind kind, double meanMillis) {
             this.kind = kind;
@@ -49,6 +55,21 @@ final class QueueRig {
         Client crowdOf(int connections) {
             once = true;
             return on(connections);
+        }
+
+        /** Its searches all cost the same, and have a shape of their own. */
+        Client alike() {
+            spread = 0;
+            int own = (int) meanMillis;
+            shape = () -> own;
+            return this;
+        }
+
+        /** Without it, a search goes on after its 30 s. */
+        Client givingUpAfter(double seconds) {
+            timeoutSeconds = seconds;
+            givesUp = true;
+            return this;
         }
 
         int answered() {
@@ -73,7 +94,7 @@ final class QueueRig {
         Job(Client client) {
             super(client.kind, client.caller.get());
             this.client = client;
-            this.cost = (long) (client.meanMillis * MILLI * Math.exp(random.nextGaussian() - 0.5));
+            this.cost = (long) (client.meanMillis * MILLI * Math.exp(client.spread * (random.nextGaussian() - 0.5)));
         }
 
         @Override
@@ -106,6 +127,29 @@ final class QueueRig {
             return done;
         }
 
+        @Override
+        protected long patienceNanos() {
+            return (long) (client.timeoutSeconds * 1e9);
+        }
+
+        @Override
+        protected int shape() {
+            return client.shape.getAsInt();
+        }
+
+        @Override
+        protected boolean wasCutShort() {
+            return done < cost;
+        }
+
+        void timeOut() {
+            client.timedOut++;
+            freeConnection();
+            running.remove(this);
+            started.remove(this);
+            if (!queue.withdraw(this)) queue.end(this);
+        }
+
         void freeConnection() {
             if (client.perSecond == 0 && !client.once) client.idleConnections++;
         }
@@ -121,6 +165,7 @@ final class QueueRig {
     private final Random lots = new Random(2);
     private final List<Client> clients = new ArrayList<>();
     private final List<Job> running = new ArrayList<>();
+    private final List<Job> mayTimeOut = new ArrayList<>();
     private final Set<Job> started = new HashSet<>();
     private final Deque<Job> evicted = new ArrayDeque<>();
 
@@ -134,6 +179,7 @@ final class QueueRig {
         for (Client client : clients) {
             client.took.clear();
             client.refused = 0;
+            client.timedOut = 0;
         }
         for (long end = now + (long) (seconds * 1e9); now < end; ) step();
     }
@@ -143,11 +189,13 @@ final class QueueRig {
             if (client.idleConnections > 0) client.idleConnections--;
             else if (random.nextDouble() >= client.perSecond * STEP / 1e9) continue;
             Job job = new Job(client);
+            if (client.givesUp) mayTimeOut.add(job);
             if (admits(job)) queue.add(job);
             else job.onRefused("at the entrance");
         }
         if (now % SearchScheduler.TICK.toNanos() == 0) queue.tick();
         while (!evicted.isEmpty()) queue.startOver(evicted.remove());
+        if (now % MILLI == 0) timeOutLateJobs();
         if (running.size() > THREADS || (running.size() < THREADS && queue.hasWaiting()))
             throw new AssertionError(running.size() + " run, with " + queue.totals());
         mostStarted = Math.max(mostStarted, started.size());
@@ -163,6 +211,13 @@ final class QueueRig {
             if (job.kind != SearchJobKind.FOLLOW_UP)
                 admission.onAnswered(
                         job.kind, "node", () -> List.of(SHARD), job.caller, queue.congestionFor(job.caller));
+        }
+    }
+
+    private void timeOutLateJobs() {
+        mayTimeOut.removeIf(job -> job.state == QueuedJob.State.ENDED);
+        for (Job job : mayTimeOut) {
+            if (job.state != QueuedJob.State.ENDED && now - job.sentAt >= job.patienceNanos()) job.timeOut();
         }
     }
 

@@ -1,6 +1,5 @@
 package io.sluice.search.best;
 
-import io.sluice.search.match.OpeningCost;
 import io.sluice.query.limit.RequestWork;
 import io.sluice.search.best.Formula.Best;
 import io.sluice.search.best.Formula.Bonus;
@@ -8,6 +7,7 @@ import io.sluice.search.best.Formula.Node;
 import io.sluice.search.best.Formula.One;
 import io.sluice.search.best.Formula.Sum;
 import io.sluice.search.match.Condition;
+import io.sluice.search.match.OpeningCost;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;

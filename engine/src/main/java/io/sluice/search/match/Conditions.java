@@ -178,7 +178,8 @@ public final class Conditions {
             case Spellings word -> any(word.terms());
             case DisjunctionMaxQuery best -> any(best.getDisjuncts());
             case BooleanQuery bool when bool.getMinimumNumberShouldMatch() <= 1 -> all(bool);
-            case BooleanQuery bool when isSpelledOut(bool) -> mayRepeat(bool) ? all(bool) : whole(searcher.rewrite(bool));
+            case BooleanQuery bool
+            when isSpelledOut(bool) -> mayRepeat(bool) ? all(bool) : whole(searcher.rewrite(bool));
             default -> {
                 MultiTermQuery set = setBehind(query);
                 yield set != null ? compile(set) : whole(query);

@@ -13,8 +13,13 @@ import java.util.stream.Stream;
  * @param shards in the order of their ranks
  * @param countLimit the request's, or this call's part of it
  * @param patient whether a copy that is behind a token may wait to catch up
+ * @param timeLeftNanos until the search times out. It belongs to one call, so it travels beside the encoded query
  */
-public record NodeQuery(SearchContext task, List<ShardRef> shards, Share share, int countLimit, boolean patient) {
+public record NodeQuery(
+        SearchContext task, List<ShardRef> shards, Share share, int countLimit, boolean patient, long timeLeftNanos) {
+    /** For a call that does not say. */
+    public static final long USUAL_TIME_NANOS = 30_000_000_000L;
+
     public static final Transport.Action ACTION = new Transport.Action("search/query", Transport.Lane.SEARCH);
 
     /** How much of the search this call is, which decides what to fetch. There is one instance of each. */
@@ -59,6 +64,14 @@ public record NodeQuery(SearchContext task, List<ShardRef> shards, Share share, 
         public boolean leavesHitsForLater() {
             return fetched <= MOST_BEST;
         }
+    }
+
+    public NodeQuery(SearchContext task, List<ShardRef> shards, Share share, int countLimit, boolean patient) {
+        this(task, shards, share, countLimit, patient, USUAL_TIME_NANOS);
+    }
+
+    public NodeQuery within(long nanos) {
+        return new NodeQuery(task, shards, share, countLimit, patient, Math.max(0, nanos));
     }
 
     public static NodeQuery decode(byte[] bytes, SearchBodies bodies) {

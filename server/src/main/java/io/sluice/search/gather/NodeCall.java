@@ -93,7 +93,8 @@ final class NodeCall implements Peers.Listener {
 
     CompletableFuture<List<PartialResult>> start(Round round) {
         NodeQuery query = fanOut.query(targets, round, patient);
-        CompletableFuture<Reply> reply = peer.host.query(query, longestWaitNanos());
+        CompletableFuture<Reply> reply =
+                peer.host.query(query.within(round.deadlineNanos() - sentNanos), longestWaitNanos());
         peers.watch(peer, reply, round.pace(), round.deadlineNanos(), this);
         Cancellable.cancelWhenDone(result, reply);
         // So the calls that stand in for this one end with it too.

@@ -2,6 +2,7 @@ package io.sluice.search.gather;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.Formats;
 import io.sluice.capacity.Cancellable;
 import io.sluice.load.Congestion;
 import io.sluice.load.ExpectedWait;
@@ -43,8 +44,9 @@ public final class RemoteSearcher implements SearchHost {
             Decoder in = new Decoder(request);
             long longestWaitNanos = in.number();
             LoopBacklog.Standing loop = ofLoop.get();
-            return Cancellable.map(
-                    local.query(NodeQuery.decode(in.bytes(), bodies), longestWaitNanos), reply -> encode(reply, loop));
+            NodeQuery query = NodeQuery.decode(in.bytes(), bodies);
+            if (in.remaining() > 0) query = query.within(in.number());
+            return Cancellable.map(local.query(query, longestWaitNanos), reply -> encode(reply, loop));
         });
         transport.register(
                 NodeFetch.ACTION,
@@ -62,8 +64,9 @@ public final class RemoteSearcher implements SearchHost {
 
     @Override
     public CompletableFuture<Reply> query(NodeQuery query, long longestWaitNanos) {
-        byte[] request =
-                new Encoder().number(longestWaitNanos).bytes(query.encode()).toBytes();
+        Encoder out = new Encoder().number(longestWaitNanos).bytes(query.encode());
+        if (Formats.atLevel(Formats.LINEAGE_LEVEL)) out.number(query.timeLeftNanos());
+        byte[] request = out.toBytes();
         return Cancellable.map(
                 transport.call(node, NodeQuery.ACTION, request, Transport.UNTIL_CANCELLED), RemoteSearcher::decode);
     }

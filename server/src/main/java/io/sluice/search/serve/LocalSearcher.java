@@ -190,6 +190,7 @@ public final class LocalSearcher implements ShardSearcher {
 
     private CompletableFuture<NodeAnswer> answer(NodeQuery query, TakenViews taken, long arrivedNanos) {
         SearchContext task = query.task();
+        taken.timeLeftNanos = query.timeLeftNanos();
         List<Refusal> refusals = new ArrayList<>();
         for (ShardRef shard : query.shards()) {
             Refusal refusal = take(task, shard, taken);
@@ -381,7 +382,7 @@ public final class LocalSearcher implements ShardSearcher {
         if (!taken.retain()) return CompletableFuture.failedFuture(new CancellationException());
         return threads.submit(
                 kind,
-                task.caller(),
+                taken.errandOf(task),
                 cancellation -> {
                     try {
                         holdFilters(taken, cancellation::checkAndHold);

@@ -1,7 +1,6 @@
 package io.sluice.search.serve;
 
 import io.sluice.error.SluiceException;
-import io.sluice.load.Caller;
 import io.sluice.load.QueuedJob;
 import io.sluice.load.SearchJobKind;
 import io.sluice.memory.MemoryClaim;
@@ -40,6 +39,7 @@ final class SearchJob<T> extends QueuedJob {
     final CompletableFuture<T> result = new CompletableFuture<>();
 
     private final SearchThreads threads;
+    private final Errand errand;
     private final SearchThreads.Work<T> work;
     private final Runnable cleanup;
     private final long createdNanos = Trace.isOn() ? System.nanoTime() : 0;
@@ -48,8 +48,9 @@ final class SearchJob<T> extends QueuedJob {
     /** Negative until its thread has begun. */
     private volatile long startCpuNanos = -1;
 
-    SearchJob(SearchThreads threads, SearchJobKind kind, Caller caller, SearchThreads.Work<T> work, Runnable cleanup) {
-        super(kind, caller);
+    SearchJob(SearchThreads threads, SearchJobKind kind, Errand errand, SearchThreads.Work<T> work, Runnable cleanup) {
+        super(kind, errand.caller());
+        this.errand = errand;
         this.threads = threads;
         this.work = work;
         this.cleanup = cleanup;
@@ -96,6 +97,26 @@ final class SearchJob<T> extends QueuedJob {
         return start < 0
                 ? 0
                 : THREADS.getThreadCpuTime(Objects.requireNonNull(thread).threadId()) - start;
+    }
+
+    @Override
+    protected long patienceNanos() {
+        return errand.timeLeftNanos();
+    }
+
+    @Override
+    protected long seniority() {
+        return errand.seniority();
+    }
+
+    @Override
+    protected int shape() {
+        return errand.shape();
+    }
+
+    @Override
+    protected boolean wasCutShort() {
+        return result.isCompletedExceptionally();
     }
 
     /** What follows from the result, such as writing a large answer, is still part of the job's turn. */

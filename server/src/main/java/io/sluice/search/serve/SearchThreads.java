@@ -67,7 +67,11 @@ public final class SearchThreads implements AutoCloseable {
 
     /** Fails with a 429 in an overload. Cancelling the future stops the work. The cleanup runs once in every case. */
     public <T> CompletableFuture<T> submit(SearchJobKind kind, Caller caller, Work<T> work, Runnable cleanup) {
-        SearchJob<T> job = new SearchJob<>(this, kind, caller, work, cleanup);
+        return submit(kind, Errand.of(caller), work, cleanup);
+    }
+
+    <T> CompletableFuture<T> submit(SearchJobKind kind, Errand errand, Work<T> work, Runnable cleanup) {
+        SearchJob<T> job = new SearchJob<>(this, kind, errand, work, cleanup);
         tell(() -> {
             if (closed) job.onRefused("stopping");
             else queue.add(job);

@@ -11,6 +11,8 @@ import io.sluice.query.ltr.Ranker;
 import io.sluice.search.lucene.OpenShard;
 import io.sluice.search.message.CallProfile;
 import io.sluice.search.message.NodeAnswer.Served;
+import io.sluice.search.message.NodeQuery;
+import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
 import io.sluice.shard.Freshness;
@@ -39,6 +41,8 @@ final class TakenViews {
     /** Null until they have been searched. */
     volatile @Nullable CallProfile profile;
 
+    long timeLeftNanos = NodeQuery.USUAL_TIME_NANOS;
+
     private final List<Taken> all = new ArrayList<>();
 
     private final AtomicInteger users = new AtomicInteger(1);
@@ -66,6 +70,14 @@ final class TakenViews {
         long docs = 0;
         for (OpenShard shard : open) docs += shard.reader().maxDoc();
         return docs >= LEAST_DOCS_OF_A_LARGE_INDEX ? SearchJobKind.UNROUTED : SearchJobKind.ROUTED;
+    }
+
+    Errand errandOf(SearchContext task) {
+        // A scroll keeps the time of its first page.
+        long startedMillis = task.after() == null ? task.nowMillis() : System.currentTimeMillis();
+        int index = ids.isEmpty() ? 0 : ids.getFirst().indexUuid().hashCode();
+        SearchBody body = task.body();
+        return new Errand(task.caller(), startedMillis, timeLeftNanos, body.bytes(), body.hashCode(), index);
     }
 
     ShardRef ref(int position) {
