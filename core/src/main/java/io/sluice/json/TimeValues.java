@@ -30,7 +30,7 @@ public final class TimeValues {
         return isInMonths(text) ? Duration.ofDays(Math.min(time.toMinutes(), MOST_MONTHS) * 31) : time;
     }
 
-    private static boolean isInMonths(String text) {
+    public static boolean isInMonths(String text) {
         return text.strip().endsWith("M");
     }
 

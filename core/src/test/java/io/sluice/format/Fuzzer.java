@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.sluice.binary.CorruptDataException;
 import java.io.ByteArrayOutputStream;
+import java.lang.management.ClassLoadingMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.HexFormat;
 import java.util.List;
@@ -19,6 +20,8 @@ public final class Fuzzer {
     private static final List<String> AWKWARD =
             List.of("00", "80", "ffffffff07", "ffffffff0f", "ffffffffffffffff7f", "ffffffffffffffffff01", "2e2e2f");
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    private static final ClassLoadingMXBean CLASSES = ManagementFactory.getClassLoadingMXBean();
 
     private Fuzzer() {}
 
@@ -35,13 +38,14 @@ public final class Fuzzer {
     }
 
     public static boolean accepts(Consumer<byte[]> decoder, byte[] input, String where) {
+        long classes = CLASSES.getTotalLoadedClassCount();
         long before = THREADS.getCurrentThreadAllocatedBytes();
         boolean accepted = decodes(decoder, input, where);
-        if (THREADS.getCurrentThreadAllocatedBytes() - before < MAX_ALLOCATED_BYTES) return accepted;
-        // The first input to reach a library also pays for loading its classes.
-        before = THREADS.getCurrentThreadAllocatedBytes();
-        decodes(decoder, input, where);
-        assertThat(THREADS.getCurrentThreadAllocatedBytes() - before).as(where).isLessThan(MAX_ALLOCATED_BYTES);
+        long allocated = THREADS.getCurrentThreadAllocatedBytes() - before;
+        // The first input to reach a library also pays for loading its classes. Only that one is measured again.
+        if (allocated >= MAX_ALLOCATED_BYTES && CLASSES.getTotalLoadedClassCount() > classes)
+            return accepts(decoder, input, where);
+        assertThat(allocated).as(where).isLessThan(MAX_ALLOCATED_BYTES);
         return accepted;
     }
 

@@ -18,6 +18,7 @@ import io.sluice.mapping.field.Mapped;
 import io.sluice.mapping.field.MappedCompletion;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
+import io.sluice.mapping.field.MappedGeoShape;
 import io.sluice.mapping.field.MappedObject;
 import io.sluice.mapping.field.MappedObject.Dynamic;
 import io.sluice.mapping.field.MappedVector;
@@ -275,6 +276,7 @@ public final class DocumentParser {
 
     private void index(MappedField field, JsonToken token, String text) throws IOException {
         meter.addSteps(STEPS_FOR_A_VALUE);
+        String objection = field instanceof MappedGeoShape shapes ? shapes.objectionTo(token, text) : null;
         try {
             if (values >= MAX_VALUES) throw tooManyValues();
             List<IndexableField> fields = block.fieldsFor(field);
@@ -287,15 +289,21 @@ public final class DocumentParser {
                     && fields.size() - before >= MappedCompletion.FIRST_FORMS
                     && schema.levelOf(field.name()).isEmpty())
                 roomForForms = completion.indexFurtherForms(
-                        token, text, roomForForms, fields, input -> cutInputs.add(new CutInput(field.name(), input)));
+                        token,
+                        text,
+                        roomForForms,
+                        fields,
+                        input -> cutInputs.add(CutInput.ofCompletion(field.name(), input)));
             for (int i = before; i < fields.size(); i++) meter.addBytes(bytesOf(fields.get(i)));
         } catch (IllegalArgumentException e) {
             meter.addSteps(STEPS_FOR_A_FAILURE + text.length());
-            if (!field.ignoresMalformed() || e instanceof UnsupportedValueException)
-                refuse(malformed(field, text, String.valueOf(e.getMessage())));
+            if (e instanceof UnsupportedValueException) objection = e.getMessage();
+            if (!field.ignoresMalformed())
+                refuse(malformed(field, text, String.valueOf(objection == null ? e.getMessage() : objection)));
         } catch (SluiceException e) {
             refuse(e);
         }
+        if (objection != null) cutInputs.add(new CutInput(field.name(), text, whyMalformed(field, text, objection)));
     }
 
     /** A text is one string in all the fields that it goes to, but each keyword has bytes of its own, as a term and as a value. */
@@ -377,8 +385,12 @@ public final class DocumentParser {
     }
 
     private SluiceException malformed(MappedField field, String value, String cause) {
-        return SluiceException.mapping("failed to parse " + field + " in document with id '" + id
-                + "'. Preview of field's value: '" + preview(value) + "': " + preview(cause));
+        return SluiceException.mapping(whyMalformed(field, value, cause));
+    }
+
+    private String whyMalformed(MappedField field, String value, String cause) {
+        return "failed to parse " + field + " in document with id '" + id + "'. Preview of field's value: '"
+                + preview(value) + "': " + preview(cause);
     }
 
     private static String preview(String text) {

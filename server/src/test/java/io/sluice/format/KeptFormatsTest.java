@@ -30,8 +30,19 @@ class KeptFormatsTest {
     /** A cluster may still go back to that release. */
     @Test
     @AtFeatureLevel(2)
-    void levelTwoWritesTheBytesOfTheLastRelease() throws IOException {
-        KeptBucket bucket = KeptBucket.load("0.5.0-snapshot");
+    void levelTwoWritesTheBytesOfItsRelease() throws IOException {
+        assertWrittenTheSame(KeptBucket.load("0.5.0-snapshot"));
+    }
+
+    @Test
+    @AtFeatureLevel(3)
+    void levelThreeWritesTheBytesAndTheVersionOfItsRelease() throws IOException {
+        assertWrittenTheSame(KeptBucket.load("0.6.0-snapshot"));
+        for (Envelope kind : Envelope.values())
+            assertThat(kind.unwrap(kind.wrap(_ -> {})).format()).isEqualTo(6);
+    }
+
+    private static void assertWrittenTheSame(KeptBucket bucket) {
         assertSame(
                 bucket.matching(Keys.CATALOG),
                 bytes -> CatalogObject.decode(bytes).encode());

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.binary.AtFeatureLevel;
 import io.sluice.compare.Dice;
 import io.sluice.index.IndexResources;
 import io.sluice.json.Json;
+import io.sluice.mapping.CutInput;
 import io.sluice.mapping.DocumentParser;
+import io.sluice.mapping.ParsedDocument;
 import io.sluice.mapping.field.GeoShape;
 import io.sluice.mapping.field.Triangulation;
 import io.sluice.query.limit.RequestWork;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.document.LatLonShape;
@@ -32,6 +36,7 @@ import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.store.ByteBuffersDirectory;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -238,6 +243,7 @@ final class GeoShapesTest {
     @ValueSource(
             strings = {
                 "-180 -90, 180 -90, 180 90, -180 90, -180 -90",
+                "-180 -60, 180 -60, 180 75, -180 75, -180 70, -140 70, -140 50, -180 50, -180 -60",
                 "-180 -60, -180 60, 180 60, 180 -60, -180 -60",
                 "-180 -90, -180 -70, -60 -65, 60 -72, 180 -70, 180 -90, -180 -90",
                 "-180 10, -180 20, -60 25, 60 22, 180 20, 180 10, 60 5, -60 8, -180 10"
@@ -247,7 +253,78 @@ final class GeoShapesTest {
     }
 
     private void parse(String source) {
-        DocumentParser.parse(rig.schema, "1", Json.toBytes(SearchRig.json(source)));
+        update(null, source);
+    }
+
+    /** As a primary judges a write. Returns how many fields it makes. */
+    private int update(@Nullable String former, String source) {
+        ParsedDocument parsed = DocumentParser.parse(rig.schema, "1", Json.toBytes(SearchRig.json(source)));
+        CutInput.requireNoNew(parsed, rig.schema, "1", former == null ? null : Json.toBytes(SearchRig.json(former)));
+        return ((ParsedDocument.Fields) parsed).fields().size();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            loose | POINT (250 10)                                                     | false
+            loose | POLYGON ((177 -19, -178 -19, -178 -16, 177 -16, 177 -19))          | false
+            area  | POLYGON ((176 -20, -177 -17, -180 -15, 180 -14, 176 -15, 176 -20)) | true
+            """)
+    void aShapeThatAnEarlierReleaseTookIsReplayedAndUpdatedAsItWas(String field, String shape, boolean indexed) {
+        String source = "{'%s': '%s'}".formatted(field, shape);
+        assertThatThrownBy(() -> update("{}", source)).hasMessageContaining("[" + field + "]");
+        assertThat(update(source, source) > update(null, "{}") + 1).isEqualTo(indexed);
+    }
+
+    @Test
+    @AtFeatureLevel(3)
+    void aShapeThatAnOlderNodeCouldNotReplayWaitsForTheLevel() {
+        assertThatThrownBy(() -> parse("{'area': {'type': 'point', 'orientation': 'left', 'coordinates': [1, 2]}}"))
+                .hasMessageContaining("feature level 4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "BBOX (11.0, 11.2, 48.3, 48.2)",
+                "POLYGON ((11.0 48.2, 11.2 48.2, 11.2 48.3, 11.0 48.3, 11.0 48.2))",
+                "LINESTRING (11.0 48.2, 11.2 48.2)"
+            })
+    void sidesOnOneParallelNeedNotMeet(String shape) throws IOException {
+        rig.load("{'area': 'POLYGON ((11.3 48.2, 11.1 48.0, 11.8 48.2, 11.3 48.2))'}");
+        assertThat(found("{'geo_shape': {'area': {'shape': '" + shape + "'}}}")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"11.0, 0.1", "-2.5, 0.703125", "0, 1"})
+    void trianglesOfAnySlopeMeetAsInWholeNumbers(double origin, double step) throws IOException {
+        List<int[]> all = dice.some(400, 400, this::corners);
+        Function<int[], String> text = at -> IntStream.of(0, 2, 4, 0)
+                .mapToObj(i -> (origin + step * at[i]) + " " + (origin + step * at[i + 1]))
+                .collect(Collectors.joining(", ", "'POLYGON ((", "))'"));
+        rig.load(all.stream().map(at -> "{'area': " + text.apply(at) + "}").toArray(String[]::new));
+        for (int[] asked : dice.some(80, 80, this::corners))
+            assertThat(found("{'geo_shape': {'area': {'shape': " + text.apply(asked) + "}}}"))
+                    .as(text.apply(asked))
+                    .containsExactlyInAnyOrderElementsOf(IntStream.range(0, all.size())
+                            .filter(n -> !hasSideBetween(asked, all.get(n)) && !hasSideBetween(all.get(n), asked))
+                            .mapToObj(String::valueOf)
+                            .toList());
+    }
+
+    /** Of a triangle, counterclockwise. */
+    private int[] corners() {
+        int[] at = IntStream.range(0, 6).map(_ -> dice.between(0, 8)).toArray();
+        return leftOf(at, 0, at[4], at[5]) > 0 ? at : corners();
+    }
+
+    private static int leftOf(int[] at, int side, int x, int y) {
+        return (at[(side + 2) % 6] - at[side]) * (y - at[side + 1])
+                - (at[(side + 3) % 6] - at[side + 1]) * (x - at[side]);
+    }
+
+    private static boolean hasSideBetween(int[] one, int[] other) {
+        return IntStream.of(0, 2, 4)
+                .anyMatch(side -> IntStream.of(0, 2, 4).allMatch(i -> leftOf(one, side, other[i], other[i + 1]) < 0));
     }
 
     /** A square with triangular holes that all touch in its middle. */

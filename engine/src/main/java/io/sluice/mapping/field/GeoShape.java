@@ -35,11 +35,21 @@ public final class GeoShape {
     /** The orientation of the part that is being read. */
     private boolean clockwise;
 
-    private GeoShape() {}
+    private boolean namesClockwise;
+    private final boolean asDrawn;
+
+    private GeoShape(boolean asDrawn) {
+        this.asDrawn = asDrawn;
+    }
 
     /** From GeoJSON, or from well-known text. A height is ignored. */
     public static GeoShape parse(JsonNode value) {
-        GeoShape shape = new GeoShape();
+        return parse(value, false);
+    }
+
+    /** @param asDrawn whether to take any polygon that reaches from -180 to 180, as release 0.6.0 did */
+    static GeoShape parse(JsonNode value, boolean asDrawn) {
+        GeoShape shape = new GeoShape(asDrawn);
         try {
             if (value.isTextual()) shape.addWellKnown(value.asText());
             else shape.addJson(value, false);
@@ -54,6 +64,10 @@ public final class GeoShape {
 
     public List<LatLonGeometry> parts() {
         return parts;
+    }
+
+    boolean namesClockwise() {
+        return namesClockwise;
     }
 
     public int points() {
@@ -87,6 +101,7 @@ public final class GeoShape {
         boolean isClockwise =
                 shape.has("orientation") ? isClockwise(shape.get("orientation").asText()) : inClockwise;
         clockwise = isClockwise;
+        namesClockwise |= isClockwise;
         switch (type) {
             case "point" -> add(point(content));
             case "multipoint" -> content.forEach(each -> add(point(each)));
@@ -136,11 +151,11 @@ public final class GeoShape {
     /** OpenSearch reads a wide ring that runs against its orientation as going the short way round the Earth. */
     private Polygon requireThisSideOfTheDateLine(Polygon polygon) {
         double width = polygon.maxLon - polygon.minLon;
-        if (width <= 180) return polygon;
+        if (width <= 180 || (asDrawn && width == 360)) return polygon;
         double area = 0;
         double shortWayArea = 0;
         int turns = 0;
-        int jumpsAlongTheLine = 0;
+        int passages = 0;
         for (int i = 1; i < polygon.numPoints(); i++) {
             double eastward = polygon.getPolyLon(i) - polygon.getPolyLon(i - 1);
             double height = polygon.getPolyLat(i) + polygon.getPolyLat(i - 1) - 2 * polygon.minLat;
@@ -148,16 +163,21 @@ public final class GeoShape {
             area -= eastward * height;
             shortWayArea -= (eastward - 360 * turn) * height;
             turns += turn;
-            if (Math.abs(eastward) == 360) jumpsAlongTheLine++;
+            if (Math.abs(eastward) == 360 && isOffTheLine(polygon, i - 2) && isOffTheLine(polygon, i + 1)) passages++;
         }
         boolean isBackward = clockwise ? area > 0 : area < 0;
         // A belt round the Earth has no area the short way, and a ring round a pole does not close.
         boolean crosses = width < 360
                 ? isBackward
-                : turns == 0 && shortWayArea != area && shortWayArea != 0 && (isBackward || jumpsAlongTheLine > 1);
+                : turns == 0 && shortWayArea != area && shortWayArea != 0 && (isBackward || passages > 1);
         if (!crosses) return polygon;
         throw new UnsupportedValueException("a polygon cannot cross the date line. Split it there, or list its points "
                 + (clockwise ? "clockwise" : "counterclockwise") + " if it is meant to be so wide");
+    }
+
+    /** A side from -180 to 180 between two such points passes through the date line. Otherwise it spans the map. */
+    private static boolean isOffTheLine(Polygon polygon, int point) {
+        return Math.abs(polygon.getPolyLon(Math.floorMod(point, polygon.numPoints() - 1))) != 180;
     }
 
     /** A box that crosses it is two, and any other part itself. */

@@ -1,7 +1,9 @@
 package io.sluice.mapping.field;
 
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.sluice.binary.Formats;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.AnalysisMeter;
@@ -19,6 +21,7 @@ import org.apache.lucene.geo.Rectangle;
 import org.apache.lucene.geo.Tessellator;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.IndexableFieldType;
+import org.jspecify.annotations.Nullable;
 
 /** Areas, lines and places, kept as triangles. */
 public final class MappedGeoShape extends MappedOpaque {
@@ -52,12 +55,31 @@ public final class MappedGeoShape extends MappedOpaque {
         return true;
     }
 
+    /** Why a shape that may be indexable must not be new, or null. Few need this second reading. */
+    public @Nullable String objectionTo(JsonToken token, String text) {
+        if (!text.contains("180") && !text.contains("orientation")) return null;
+        try {
+            // An older node could not replay it.
+            boolean isTooNew = GeoShape.parse(treeOf(token, text)).namesClockwise()
+                    && !ignoresMalformed
+                    && !Formats.atLevel(Formats.LINEAGE_LEVEL);
+            return isTooNew
+                    ? "[orientation] is supported only as [right] below feature level " + Formats.LINEAGE_LEVEL
+                    : null;
+        } catch (IllegalArgumentException e) {
+            return e instanceof UnsupportedValueException ? e.getMessage() : null;
+        }
+    }
+
+    private static JsonNode treeOf(JsonToken token, String text) {
+        return token == JsonToken.START_OBJECT
+                ? Json.parse(text.getBytes(StandardCharsets.UTF_8))
+                : TextNode.valueOf(text);
+    }
+
     @Override
     void indexValue(JsonToken token, String text, List<IndexableField> out) {
-        GeoShape shape = GeoShape.parse(
-                token == JsonToken.START_OBJECT
-                        ? Json.parse(text.getBytes(StandardCharsets.UTF_8))
-                        : TextNode.valueOf(text));
+        GeoShape shape = GeoShape.parse(treeOf(token, text), true);
         if (AnalysisMeter.isRunning())
             AnalysisMeter.current().addSteps((long) shape.points() * shape.points() / PAIRS_OF_POINTS_FOR_A_STEP);
         // A shape with a malformed part adds nothing.

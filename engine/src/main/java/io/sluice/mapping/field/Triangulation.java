@@ -1,5 +1,6 @@
 package io.sluice.mapping.field;
 
+import io.sluice.error.SluiceException;
 import java.util.List;
 import org.apache.lucene.geo.Point;
 import org.apache.lucene.geo.Polygon;
@@ -31,9 +32,8 @@ public final class Triangulation implements Tessellator.Monitor {
     public void currentState(String status, @Nullable List<Point> left, List<Tessellator.Triangle> done) {
         checkIn.run();
         if (left != null && left.size() > MOST_FOR_DIAGONALS && status.startsWith("SPLIT"))
-            throw new UnsupportedValueException(
-                    "the polygon touches itself or its holes too often to be cut into triangles."
-                            + " Split it into polygons of at most " + MOST_FOR_DIAGONALS + " points");
+            throw SluiceException.mapping("the polygon touches itself or its holes too often to be cut into triangles."
+                    + " Split it into polygons of at most " + MOST_FOR_DIAGONALS + " points");
     }
 
     @Override

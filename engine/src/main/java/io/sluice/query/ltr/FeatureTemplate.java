@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.query.limit.RequestWork;
@@ -45,6 +46,10 @@ interface FeatureTemplate {
 
     private static String quoted(MatchResult found) {
         String name = nameIn(found);
+        // An older node could not read it.
+        if (found.group(1) != null && !Formats.atLevel(Formats.LINEAGE_LEVEL))
+            throw SluiceException.illegalArgument("below feature level " + Formats.LINEAGE_LEVEL
+                    + ", a feature's tag outside quotes must have two braces");
         return Matcher.quoteReplacement(name == null ? found.group() : "\"{{#toJson}}" + name + "{{/toJson}}\"");
     }
 

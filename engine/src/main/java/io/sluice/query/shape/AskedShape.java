@@ -28,6 +28,12 @@ record AskedShape(Component2D area, List<Patch> patches, Point anchor, boolean i
     /** The polygon around a circle is then wider by a ten-thousandth at most. */
     private static final int SIDES_OF_A_CIRCLE = 256;
 
+    /**
+     * Lucene takes two sides on one straight line for crossing, however far apart they are. So a triangle is always moved before it is
+     * tested, by the tolerance and this, in a direction that no side of round numbers has.
+     */
+    private static final double ASKEW = TOLERANCE * 0.971_234_567;
+
     /** No box among the parts crosses the date line. */
     static AskedShape of(List<LatLonGeometry> parts, boolean needsPatches) {
         List<Patch> patches = new ArrayList<>();
@@ -113,19 +119,18 @@ record AskedShape(Component2D area, List<Patch> patches, Point anchor, boolean i
 
     boolean meets(Triangle triangle) {
         if (!triangle.hasArea() && !triangle.isLine()) return isNear(triangle.ax, triangle.ay);
-        if (triangle.meets(area, 0, 0)) return true;
-        // Rounding may have moved a corner off the slanted side that it touched.
+        if (triangle.meets(area, TOLERANCE / 16, ASKEW / 16)) return true;
+        // That, or rounding, may have moved a corner off the side that it touched.
         if (isCircle
                 || relate(triangle.west(), triangle.east(), triangle.south(), triangle.north())
                         == Relation.CELL_OUTSIDE_QUERY) return false;
-        if (triangle.isLine())
-            return isNear(triangle.ax, triangle.ay)
-                    || isNear(triangle.bx, triangle.by)
-                    || triangle.meetsAsARibbon(area);
-        return triangle.meets(area, TOLERANCE, TOLERANCE)
-                || triangle.meets(area, TOLERANCE, -TOLERANCE)
-                || triangle.meets(area, -TOLERANCE, TOLERANCE)
-                || triangle.meets(area, -TOLERANCE, -TOLERANCE);
+        if (isNear(triangle.ax, triangle.ay) || isNear(triangle.bx, triangle.by) || isNear(triangle.cx, triangle.cy))
+            return true;
+        if (triangle.isLine()) return triangle.meetsAsARibbon(area);
+        return triangle.meets(area, TOLERANCE, ASKEW)
+                || triangle.meets(area, TOLERANCE, -ASKEW)
+                || triangle.meets(area, -TOLERANCE, ASKEW)
+                || triangle.meets(area, -TOLERANCE, -ASKEW);
     }
 
     /** Lucene's own test takes a triangle that fills a notch for inside, and one that lies across two parts for outside. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.sluice.binary.AtFeatureLevel;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import java.io.IOException;
@@ -200,5 +201,12 @@ class RankingModelTest {
                 .hasMessageContaining("[other]");
         assertThatThrownBy(() -> FeatureTemplate.parse(json("{'match':{'t':'{{#a}}b{{/a}}'}}")))
                 .hasMessageContaining("only the tags");
+    }
+
+    @Test
+    @AtFeatureLevel(3)
+    void aTemplateThatAnOlderNodeCannotReadWaitsForTheLevel() {
+        assertThatThrownBy(() -> FeatureTemplate.parse(TextNode.valueOf("{\"term\": {\"size\": {{{size}}} }}")))
+                .hasMessageContaining("feature level 4");
     }
 }

@@ -183,6 +183,10 @@ class IndexSettingsTest {
         IndexMetadata often = ofAnEarlierRelease("{'snapshot': {'retention': '1M', 'interval': '2M'}}", "{}");
         assertThat(SnapshotTimetable.of(
                         updated(often, "{'number_of_replicas': 2}").settings()))
-                .isEqualTo(new SnapshotTimetable(120_000, month));
+                .isEqualTo(new SnapshotTimetable(120_000, 168 * 120_000));
+        IndexMetadata ofTemplate = Blueprint.stored(
+                        json("{'settings': {'snapshot': {'retention': '1M', 'interval': '1h'}}}"))
+                .newIndex("items", "uuid", 0);
+        assertThat(SnapshotTimetable.of(ofTemplate.settings()).kept()).isEqualTo(168);
     }
 }
