@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -36,9 +37,6 @@ public final class Branches {
      *     or throws if it cannot take it
      */
     public record Offshoot(String name, String uuid, Function<IndexMetadata, UnaryOperator<Catalog>> adding) {}
-
-    /** The shards are those whose stamps pass the instant more than once. */
-    public record Rewound(CatalogService.Change change, List<Integer> clockWentBack) {}
 
     private record Past(IndexMetadata source, List<Restoration.Origin> shards) {}
 
@@ -70,40 +68,46 @@ public final class Branches {
         }));
     }
 
-    /** Completes once the new index is in the catalog. Its first primaries then replay the chapters. */
-    public CompletableFuture<Rewound> rewind(IndexMetadata source, long instantMillis, Offshoot target) {
-        return snapshots.offFiber(() -> {
+    /**
+     * Completes once the new index is in the catalog. Its first primaries then replay the chapters.
+     *
+     * @param onClockWentBack is given the shards whose stamps pass the instant more than once, if there are any. It runs on a worker
+     *     thread before the index can exist, so that it can save them
+     */
+    public CompletableFuture<CatalogService.Change> rewind(
+            IndexMetadata source, long instantMillis, Offshoot target, Consumer<List<Integer>> onClockWentBack) {
+        return snapshots.offFiber(() -> branch(source, target, job -> {
             List<RewindPlan.Found> ways = new ArrayList<>();
-            CatalogService.Change change = branch(source, target, job -> {
-                for (RewindPlan way : snapshots
-                        .primariesFor(job)
-                        .whileExists(source, catalogs)
-                        .waysBack(source, instantMillis)) {
-                    switch (way) {
-                        case RewindPlan.Found found -> ways.add(found);
-                        case RewindPlan.Lacking lacking ->
-                            throw SluiceException.illegalArgument("cannot rewind [" + source.name() + "][" + ways.size()
-                                    + "] to " + Instant.ofEpochMilli(instantMillis) + ": " + lacking.reason());
-                    }
+            for (RewindPlan way :
+                    snapshots.primariesFor(job).whileExists(source, catalogs).waysBack(source, instantMillis)) {
+                switch (way) {
+                    case RewindPlan.Found found -> ways.add(found);
+                    case RewindPlan.Lacking lacking ->
+                        throw SluiceException.illegalArgument("cannot rewind [" + source.name() + "][" + ways.size()
+                                + "] to " + Instant.ofEpochMilli(instantMillis) + ": " + lacking.reason());
                 }
-                return new Past(
-                        new PastDefinitions(fibers, snapshots.requestsFor(job), source)
-                                .lend(ways, instantMillis, target.uuid()),
-                        ways.stream()
-                                .map(way -> new Restoration.Origin(
-                                        new PinnedShard(
-                                                way.start().checkpoint(),
-                                                way.start().keys()),
-                                        new Owner.Rewind(way.chapters(), way.untilMillis())))
-                                .toList());
-            });
-            return new Rewound(
-                    change,
-                    IntStream.range(0, ways.size())
-                            .filter(shard -> ways.get(shard).clockWentBack())
-                            .boxed()
+            }
+            List<Integer> unsure = IntStream.range(0, ways.size())
+                    .filter(shard -> ways.get(shard).clockWentBack())
+                    .boxed()
+                    .toList();
+            if (!unsure.isEmpty()) {
+                var _ = fibers.call(() -> {
+                    onClockWentBack.accept(unsure);
+                    return true;
+                });
+            }
+            return new Past(
+                    new PastDefinitions(fibers, snapshots.requestsFor(job), source)
+                            .lend(ways, instantMillis, target.uuid()),
+                    ways.stream()
+                            .map(way -> new Restoration.Origin(
+                                    new PinnedShard(
+                                            way.start().checkpoint(),
+                                            way.start().keys()),
+                                    new Owner.Rewind(way.chapters(), way.untilMillis())))
                             .toList());
-        });
+        }));
     }
 
     private CatalogService.Change branch(

@@ -226,9 +226,12 @@ final class HistoryFaultsTest {
         run.fibers.deliver(0, () -> model.write(run, source()));
         rig.world.runFor(500);
         var offshoot = new Branches.Offshoot("past", "past", index -> catalog -> catalog.with(index));
-        assertThat(rig.finish(branches().rewind(source(), rig.world.now() - 100, offshoot))
-                        .clockWentBack())
-                .containsExactly(0);
+        List<Integer> unsure = new ArrayList<>();
+        rig.finish(branches().rewind(source(), rig.world.now() - 100, offshoot, shards -> {
+            assertThat(run.catalog.current().byUuid("past")).isNull();
+            unsure.addAll(shards);
+        }));
+        assertThat(unsure).containsExactly(0);
     }
 
     @Test
@@ -413,7 +416,11 @@ final class HistoryFaultsTest {
     private IndexMetadata rewind(long instant) {
         String name = "target" + targets++;
         rig.finish(branches()
-                .rewind(source(), instant, new Branches.Offshoot(name, name, index -> catalog -> catalog.with(index))));
+                .rewind(
+                        source(),
+                        instant,
+                        new Branches.Offshoot(name, name, index -> catalog -> catalog.with(index)),
+                        _ -> {}));
         ShardId shard = new ShardId(name, 0);
         rig.await(
                 "the rewound shard",

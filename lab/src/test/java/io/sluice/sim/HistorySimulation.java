@@ -176,7 +176,7 @@ final class HistorySimulation implements SimBucket.Observer {
         long instant = world.random().nextLong(Math.max(begunAt, world.now() - retentionMillis), world.now() + 1);
         return run.snapshots
                 .branches()
-                .rewind(source, instant, offshoot(new Branch(instant, instant)))
+                .rewind(source, instant, offshoot(new Branch(instant, instant)), _ -> {})
                 .handle((_, failure) -> {
                     boolean owed = !switchesRetention && instant >= model.readClocks() - retentionMillis;
                     if (owed

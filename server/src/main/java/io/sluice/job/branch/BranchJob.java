@@ -27,7 +27,6 @@ import io.sluice.job.Overtaking;
 import io.sluice.json.Json;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
-import io.sluice.schema.OneField;
 import io.sluice.snapshot.Branches;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -35,7 +34,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,11 +101,13 @@ public record BranchJob(
                 IndexMetadata target = created(order, run);
                 boolean over = target != null || run.wishes().cancelled();
                 if (target != null) {
+                    List<Integer> unsure = Tries.decode(run.checkpoint()).clockWentBack(target.uuid());
+                    if (!unsure.isEmpty()) unsure.forEach(response.putArray("clock_went_back")::add);
                     awaitCopies(target, run, response);
                     result.put(MADE, target.uuid());
                 }
                 if (over) break;
-                create(order, run, overtaking, response);
+                create(order, run, overtaking);
             } catch (SluiceException e) {
                 if (Overtaking.hasDropped(e)) {
                     dropped = e;
@@ -146,7 +146,7 @@ public record BranchJob(
     /** Null if no try has made it, and none can any more. It throws if it was made and has been deleted. */
     private static @Nullable IndexMetadata created(BranchOrder order, JobRun run) {
         run.requireLease();
-        List<String> tries = tries(run);
+        List<String> tries = Tries.decode(run.checkpoint()).uuids();
         if (tries.isEmpty()) return null;
         Catalog latest = run.fence().settle();
         if (latest.job(run.id()).hasLost(order.target(), latest)) throw SluiceException.indexNotFound(order.target());
@@ -158,19 +158,18 @@ public record BranchJob(
                 .orElse(null);
     }
 
-    private static List<String> tries(JobRun run) {
-        return run.checkpoint().length == 0 ? List.of() : OneField.strings(run.checkpoint());
+    private static void save(Tries tries, BranchOrder order, JobRun run) {
+        run.save(new JobRecord.Progress(tries.encode(), status("preparing", 0, order.shards()), 0, JobState.PREPARING));
     }
 
-    private void create(BranchOrder order, JobRun run, Overtaking overtaking, ObjectNode response) {
+    private void create(BranchOrder order, JobRun run, Overtaking overtaking) {
         Catalog latest = Failures.await(resolver.latest());
         IndexMetadata source = latest.byUuid(order.sourceUuid());
         if (source == null) throw SluiceException.indexNotFound(order.sourceName());
         Names.checkNewIndex(latest, order.target());
         String uuid = Uuids.next(RANDOM);
-        byte[] state =
-                OneField.of(Stream.concat(tries(run).stream(), Stream.of(uuid)).toList());
-        run.save(new JobRecord.Progress(state, status("preparing", 0, order.shards()), 0, JobState.PREPARING));
+        Tries tries = Tries.decode(run.checkpoint()).with(uuid);
+        save(tries, order, run);
         var offshoot = new Branches.Offshoot(order.target(), uuid, copy -> {
             IndexMetadata index = order.shape(copy);
             return run.fence().around(overtaking.around(catalog -> lifecycle.add(catalog, index, order.aliases())));
@@ -180,9 +179,11 @@ public record BranchJob(
             return;
         }
         BranchJobs.requireHistory(source);
-        List<Integer> unsure = Failures.await(branches.rewind(source, order.instantMillis(), offshoot))
-                .clockWentBack();
-        if (!unsure.isEmpty()) unsure.forEach(response.putArray("clock_went_back")::add);
+        var _ = Failures.await(branches.rewind(
+                source,
+                order.instantMillis(),
+                offshoot,
+                unsure -> save(tries.withClockWentBack(uuid, unsure), order, run)));
     }
 
     private void awaitCopies(IndexMetadata target, JobRun run, ObjectNode response) {
