@@ -14,6 +14,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.mapping.analysis.CompiledSynonyms;
+import io.sluice.mapping.analysis.CompiledSynonyms.Unusable;
 import io.sluice.mapping.analysis.Edition;
 import io.sluice.mapping.analysis.SynonymSet;
 import io.sluice.mapping.analysis.SynonymSource;
@@ -41,6 +42,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -229,7 +232,7 @@ public final class LiveSynonyms {
 
     /**
      * Compiles a set's next version for every index that names it, so that no search will wait for that. It fails with a 400 if an index
-     * cannot use one of the rules, and with a 429 if this node has no room.
+     * cannot use one of the new rules, and with a 429 if this node has no room.
      */
     public CompletableFuture<?> prepareAndCheck(String name, long tag) {
         return CompletableFuture.completedFuture(catalog.get())
@@ -239,23 +242,45 @@ public final class LiveSynonyms {
                             Set<Key> old = namedBy(known, Map.of()).keySet();
                             old.removeIf(key -> key.tags.containsValue(tag));
                             return compileFor(old, after)
-                                    .thenRun(() -> after.forEach((key, index) -> requireUsable(name, key, index)));
+                                    .thenCompose(_ -> CompletableFuture.allOf(after.entrySet().stream()
+                                            .map(each -> checkUsable(name, each.getKey(), each.getValue(), known))
+                                            .toArray(CompletableFuture<?>[]::new)));
                         },
                         COMPILERS);
     }
 
-    private void requireUsable(String name, Key key, IndexMetadata index) {
-        if (!key.tags.containsKey(name)) return;
-        Version version = versions.get(key);
-        if (version == null) return;
-        version.usedSets.forEach((set, itsName) -> {
-            CompiledSynonyms.Unusable rule = set.compiled().firstUnusable();
-            if (rule == null || !itsName.equals(name)) return;
-            throw SynonymSet.refusal(
-                    rule.line(),
-                    rule.rule(),
-                    "cannot be used in [" + index.name() + "], whose filter is not [lenient]: " + rule.complaint());
-        });
+    /** An index that came to name the set later leaves some rules out already, and those must not stand in the way of any other change. */
+    private CompletableFuture<?> checkUsable(String name, Key key, IndexMetadata index, Catalog known) {
+        if (unusableIn(name, key).findAny().isEmpty()) return CompletableFuture.completedFuture(true);
+        Map<String, Long> tags = new TreeMap<>(key.tags);
+        Attachment present = known.extensions().attachment(SynonymSets.KIND, name);
+        if (present != null) tags.put(name, present.tag());
+        Version old = versionOf(schemas.of(index), tags);
+        return old.analyzers
+                .handle((_, failure) -> old.key.equals(key) || failure != null
+                        ? Set.<String>of()
+                        : unusableIn(name, old.key).map(Unusable::rule).collect(Collectors.toSet()))
+                .thenAccept(leftOut -> requireUsable(name, key, index, leftOut));
+    }
+
+    private void requireUsable(String name, Key key, IndexMetadata index, Set<String> leftOut) {
+        unusableIn(name, key)
+                .filter(rule -> !leftOut.contains(rule.rule()))
+                .findFirst()
+                .ifPresent(rule -> {
+                    throw SynonymSet.refusal(
+                            rule.line(),
+                            rule.rule(),
+                            "cannot be used in [" + index.name() + "], whose filter is not [lenient]: "
+                                    + rule.complaint());
+                });
+    }
+
+    private Stream<Unusable> unusableIn(String name, Key key) {
+        return Stream.ofNullable(versions.get(key))
+                .flatMap(version -> version.usedSets.entrySet().stream())
+                .filter(set -> set.getValue().equals(name))
+                .flatMap(set -> set.getKey().compiled().unusable().stream());
     }
 
     /**

@@ -72,8 +72,8 @@ final class SynonymRules extends SolrSynonymParser {
         boolean expand = options.flag("expand", true);
         return (lines, claim) -> {
             CompiledSynonyms compiled = read(lines, lenient, expand, before, edition, ofSet, claim);
-            Unusable unusable = compiled.firstUnusable();
-            if (unusable == null || ofSet) return compiled;
+            if (ofSet || compiled.unusable().isEmpty()) return compiled;
+            Unusable unusable = compiled.unusable().getFirst();
             throw options.error("cannot use the rule [" + unusable.rule() + "]: " + unusable.complaint());
         };
     }
@@ -96,10 +96,10 @@ final class SynonymRules extends SolrSynonymParser {
                 Analyzer withoutSynonyms = others.equals(steps) ? null : analyzerOf(others)) {
             var rules = new SynonymRules(expand, lenient && corrected, analyzer, withoutSynonyms, claim);
             rules.forgiving = ofSet;
-            Unusable first = null;
+            List<Unusable> unusable = new ArrayList<>();
             boolean hasCjk = false;
             Iterator<String> next = lines.iterator();
-            for (int from = 1; next.hasNext() && (ofSet || first == null); from += LINES_AT_ONCE) {
+            for (int from = 1; next.hasNext() && (ofSet || unusable.isEmpty()); from += LINES_AT_ONCE) {
                 List<String> some = new ArrayList<>(LINES_AT_ONCE);
                 while (some.size() < LINES_AT_ONCE && next.hasNext())
                     some.add(asMeant ? SynonymSet.asMeant(next.next()) : next.next());
@@ -109,11 +109,12 @@ final class SynonymRules extends SolrSynonymParser {
                 // A pair that is added twice counts once.
                 for (int at = 0; at < some.size(); at++) {
                     String fault = rules.faultIn(some.get(at));
-                    if (fault != null && !lenient && first == null)
-                        first = new Unusable(from + at, some.get(at), fault);
+                    if (fault == null || lenient) continue;
+                    unusable.add(new Unusable(from + at, some.get(at), fault));
+                    claim.accept(unusable.getLast().heapBytes());
                 }
             }
-            return new CompiledSynonyms(rules.build(), hasCjk, first);
+            return new CompiledSynonyms(rules.build(), hasCjk, unusable);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } finally {
