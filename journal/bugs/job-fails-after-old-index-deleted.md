@@ -12,6 +12,6 @@
 
 **Fix.** The last. The map from old indices to their successors also gets the indices between, so the stored progress keeps its format.
 
-**What stays.** An index that was created, rebuilt and deleted under the pattern while the job ran still stops it, since nothing then says what it was made from.
+**What stayed.** An index that was created, rebuilt and deleted under the pattern while the job ran [still stopped it](pattern-job-stops-for-a-stranger.md), since nothing then said what it was made from.
 
 **Test.** `SwitchesInARowTest.aJobGoesOnWhicheverOfTheIndicesThatItHasLeftAreDeleted` tries each of the 16 sets of deletions after four switches.

@@ -157,6 +157,18 @@ final class ArchitectureTest {
                 .containsOnly("ChangeRequests", "ByQueryEndpoints");
     }
 
+    /** Whoever else made the catalog's next version would pass by its rules. */
+    @Test
+    void everyChangeOfTheCatalogPassesItsRules() {
+        String[] everywhere =
+                CLASSES.stream().map(ArchitectureTest::topPackage).distinct().toArray(String[]::new);
+        // The last adds only a snapshot, to a bucket that may have no cluster.
+        assertThat(usersOf(List.of("CatalogObject.next", "CatalogObject.nextInItsFormat"), everywhere))
+                .containsOnly("CatalogObject", "BucketCatalog", "ForeignCatalog", "SnapshotCopy");
+        assertThat(usersOf(List.of("ChangeBatch.applyTo"), everywhere)).containsOnly("BucketCatalog");
+        assertThat(usersOf(List.of("CatalogRules.check"), "catalog")).contains("ChangeBatch", "ForeignCatalog");
+    }
+
     private static List<String> usersOf(List<String> members, String... topPackages) {
         return CLASSES.stream()
                 .filter(origin -> List.of(topPackages).contains(topPackage(origin)))

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,6 +59,7 @@ public final class BucketCatalog {
     private boolean storing;
     private boolean isAuthor;
     private long lastToldVersion;
+    private volatile CatalogRules rules = CatalogRules.WITH_ANY_SHARDS;
     private volatile Runnable onUntoldDeletion = () -> {};
 
     /** Reads the catalog, or creates it in an empty bucket. For fibers only. */
@@ -85,6 +87,15 @@ public final class BucketCatalog {
 
     public Freshness freshness() {
         return provenAt::ageMillis;
+    }
+
+    CatalogRules rules() {
+        return rules;
+    }
+
+    /** The limit on shards goes by the cluster's nodes, which are known only later. */
+    public void limitShardsBy(LongSupplier limit) {
+        rules = new CatalogRules(limit);
     }
 
     CatalogTurns turns() {
@@ -216,7 +227,7 @@ public final class BucketCatalog {
         for (int losses = 0; ; losses++) {
             if (losses > 0 && turns.await(since, losses >= LOSSES_BEFORE_A_CLAIM)) latest = read(requests);
             Catalog old = latest.value().catalog();
-            Catalog changed = fibers.call(() -> batch.applyTo(old));
+            Catalog changed = fibers.call(() -> batch.applyTo(old, rules));
             if (changed.equals(old) && !batch.settlesDoubt() && latest.value().format() >= Formats.written())
                 return CatalogDelta.between(old, old);
             if (tested == null) tested = fibers.run(bucket::testConditions);

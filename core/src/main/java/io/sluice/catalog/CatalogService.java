@@ -89,6 +89,11 @@ public interface CatalogService {
                         "a model, set or search template that this request names has been deleted or replaced");
     }
 
+    /** Those that every change must keep. */
+    default CatalogRules rules() {
+        return CatalogRules.WITH_ANY_SHARDS;
+    }
+
     /**
      * Applies a change to the latest catalog exactly once, and tells the other nodes. The function may run several
      * times; what it throws fails the future, and returning its argument stores nothing. The version is raised for it.

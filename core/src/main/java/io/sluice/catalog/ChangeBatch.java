@@ -58,15 +58,16 @@ final class ChangeBatch {
     }
 
     /** Applies them in order. It may run again on a newer catalog, and the last run's refusals count. */
-    Catalog applyTo(Catalog stored) {
-        Catalog catalog = stored;
-        long bytes = heapBytes(stored);
+    Catalog applyTo(Catalog stored, CatalogRules rules) {
+        Catalog catalog = Rebuild.withMendedTargetsClosed(stored);
+        long bytes = heapBytes(catalog);
         for (Change change : changes) {
             try {
                 Catalog asked = change.function.apply(catalog);
                 // Before any other rule, whose refusal might name an index that the author may not know of.
                 change.terms.author().review(catalog, asked);
                 Catalog next = Following.noteOwnChanges(catalog, Region.guard(catalog, asked));
+                rules.check(catalog, next);
                 requireNewVersions(catalog, next);
                 long growth = growth(catalog, next, ChangeBatch::heapBytes);
                 requireRoom(catalog, next, bytes, growth);

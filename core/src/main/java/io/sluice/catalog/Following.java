@@ -78,7 +78,11 @@ public record Following(
     }
 
     public static String keyOf(Attachment attachment) {
-        return "attachment/" + attachment.kind() + "/" + attachment.name();
+        return keyOfAttachment(attachment.kind(), attachment.name());
+    }
+
+    public static String keyOfAttachment(String kind, String name) {
+        return "attachment/" + kind + "/" + name;
     }
 
     /** Notes the items that a change has made this cluster's own. One that takes the leader's changes this record too. */

@@ -40,6 +40,7 @@ public final class ForeignCatalog {
             CatalogObject old = latest.value();
             Catalog changed = fibers.call(() -> change.apply(old));
             if (changed.equals(old.catalog())) return old;
+            CatalogRules.WITH_ANY_SHARDS.check(old.catalog(), changed);
             if (old.format() < Formats.written() && hasNewDefinition(changed))
                 throw new SluiceException(
                         503,
@@ -55,7 +56,7 @@ public final class ForeignCatalog {
 
     private static boolean hasNewDefinition(Catalog catalog) {
         return catalog.indices().values().stream()
-                .anyMatch(index -> !index.definition().isUploaded());
+                .anyMatch(index -> index.abandoned() || !index.definition().isUploaded());
     }
 
     private Stored<CatalogObject> readStored(Requests requests) {

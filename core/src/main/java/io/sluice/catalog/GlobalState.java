@@ -25,8 +25,9 @@ public record GlobalState(
 
     /** Each takes the place of any of its name, and the others stay. It throws a 400 if they are too many together. */
     public Catalog addTo(Catalog catalog) {
-        return catalog.with(catalog.scripts().withAll(scripts.sources()))
+        Catalog all = catalog.with(catalog.scripts().withAll(scripts.sources()))
                 .with(catalog.templates().withAll(templates.bodies()))
                 .with(catalog.extensions().attaching(attachments));
+        return StoredScripts.withOneOfEachId(catalog, all);
     }
 }

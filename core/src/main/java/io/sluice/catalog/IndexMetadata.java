@@ -3,6 +3,7 @@ package io.sluice.catalog;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Formats;
 import io.sluice.catalog.IndexOrigin.Unfinished;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param refreshMillis -1 to publish only on request
  * @param aliases by alias name, each with its options, such as {@code is_write_index}
+ * @param abandoned whether its rebuild ended while its definition was damaged, and so could not be made to say that it is {@link #unfinished}
  */
 public record IndexMetadata(
         String name,
@@ -33,6 +35,7 @@ public record IndexMetadata(
         Definition definition,
         ObjectNode aliases,
         @Tag(value = 1, critical = true) @Nullable Region region,
+        @Tag(value = 2, critical = true) boolean abandoned,
         UnknownFields unknown) {
     public static final int MAX_SHARDS = 4096;
     public static final String GC_DELETES = "gc_deletes";
@@ -67,6 +70,7 @@ public record IndexMetadata(
                 Definition.first(mappingVersion, settings, mappings),
                 aliases,
                 null,
+                false,
                 UnknownFields.NONE);
     }
 
@@ -91,7 +95,7 @@ public record IndexMetadata(
 
     /** Whether clients are kept out. Its copies are kept up all the same. */
     public boolean closed() {
-        return definition.damage() == null && settings().has(CLOSED);
+        return definition.damage() == null && (abandoned || settings().has(CLOSED));
     }
 
     /** The 400 that a closed index gives, the 503 of one whose definition is damaged, or null. */
@@ -138,17 +142,28 @@ public record IndexMetadata(
         ObjectNode next = closed
                 ? settings().deepCopy().put(CLOSED, "true")
                 : settings().deepCopy().without(CLOSED);
-        IndexMetadata changed = with(definition.next(next, mappings()));
-        return origin().unfinished() == Unfinished.NO ? changed : changed.with(origin().with(Unfinished.ACCEPTED));
+        IndexMetadata changed = with(definition.next(next, mappings())).withAbandoned(false);
+        return !abandoned && origin().unfinished() == Unfinished.NO
+                ? changed
+                : changed.with(origin().with(Unfinished.ACCEPTED));
     }
 
     /** Whether it is closed because it has only a part of its documents. Only a request that names it may open it. */
     public boolean unfinished() {
-        return closed() && origin().unfinished() == Unfinished.CLOSED;
+        return closed() && (abandoned || origin().unfinished() == Unfinished.CLOSED);
     }
 
     IndexMetadata asUnfinished() {
-        return withClosed(true).with(origin().with(Unfinished.CLOSED));
+        SluiceException damage = definition.refusal();
+        if (damage == null) return withClosed(true).with(origin().with(Unfinished.CLOSED));
+        // An earlier level has no other place to say it.
+        if (!Formats.atLevel(Formats.LINEAGE_LEVEL)) throw damage;
+        return withAbandoned(true);
+    }
+
+    private IndexMetadata withAbandoned(boolean next) {
+        return new IndexMetadata(
+                name, uuid, createdMillis, shards, replicas, refreshMillis, definition, aliases, region, next, unknown);
     }
 
     /** Whether a rebuild's switch has put it, or the index that it is a copy of, in the place of the one with that uuid. */
@@ -187,12 +202,23 @@ public record IndexMetadata(
                 definition,
                 aliases,
                 region,
+                abandoned,
                 unknown);
     }
 
     public IndexMetadata withAliases(ObjectNode next) {
         return new IndexMetadata(
-                name, uuid, createdMillis, shards, replicas, refreshMillis, definition, next, region, unknown);
+                name,
+                uuid,
+                createdMillis,
+                shards,
+                replicas,
+                refreshMillis,
+                definition,
+                next,
+                region,
+                abandoned,
+                unknown);
     }
 
     /** A new index with the same definition, at the same version, which its checkpoints name. */
@@ -207,6 +233,7 @@ public record IndexMetadata(
                 definition.tagged(0),
                 aliases,
                 null,
+                abandoned,
                 unknown);
     }
 
@@ -222,12 +249,22 @@ public record IndexMetadata(
 
     public IndexMetadata with(Definition next) {
         return new IndexMetadata(
-                name, uuid, createdMillis, shards, replicas, refreshMillis, next, aliases, region, unknown);
+                name, uuid, createdMillis, shards, replicas, refreshMillis, next, aliases, region, abandoned, unknown);
     }
 
     public IndexMetadata with(Region next) {
         return new IndexMetadata(
-                name, uuid, createdMillis, shards, replicas, refreshMillis, definition, aliases, next, unknown);
+                name,
+                uuid,
+                createdMillis,
+                shards,
+                replicas,
+                refreshMillis,
+                definition,
+                aliases,
+                next,
+                abandoned,
+                unknown);
     }
 
     public boolean isScratch() {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param merged how the keys were spread in each earlier index whose shards a rebuild brought together
  * @param switchPoint null before the switch, or if that was at feature level 1
  * @param askedSettings those that its request gave, which later changes to the source leave alone
+ * @param lineStart the uuid of the first index in its line of rebuilds. Empty if one of those was begun below feature level 4
  */
 public record IndexOrigin(
         @Tag(1) long firstSeqNo,
@@ -25,10 +26,11 @@ public record IndexOrigin(
         @Tag(5) @Nullable SwitchPoint switchPoint,
         @Tag(6) Unfinished unfinished,
         @Tag(7) List<String> askedSettings,
+        @Tag(8) String lineStart,
         UnknownFields unknown) {
     /** That of an index which a user has created. */
     public static final IndexOrigin NONE =
-            new IndexOrigin(0, "", false, List.of(), null, Unfinished.NO, List.of(), UnknownFields.NONE);
+            new IndexOrigin(0, "", false, List.of(), null, Unfinished.NO, List.of(), "", UnknownFields.NONE);
 
     /** Keys were hashed into so many slots, of which each shard had an equal range. */
     public record KeySpread(@Tag(1) int shards, @Tag(2) int slots) {}
@@ -57,23 +59,32 @@ public record IndexOrigin(
     }
 
     public IndexOrigin withFirstSeqNo(long next) {
-        return new IndexOrigin(next, sourceUuid, branched, merged, switchPoint, unfinished, askedSettings, unknown);
+        return new IndexOrigin(
+                next, sourceUuid, branched, merged, switchPoint, unfinished, askedSettings, lineStart, unknown);
     }
 
     public IndexOrigin withSource(String uuid, boolean nextBranched, List<KeySpread> nextMerged) {
         return new IndexOrigin(
-                firstSeqNo, uuid, nextBranched, nextMerged, switchPoint, unfinished, askedSettings, unknown);
+                firstSeqNo, uuid, nextBranched, nextMerged, switchPoint, unfinished, askedSettings, lineStart, unknown);
     }
 
     public IndexOrigin with(SwitchPoint next) {
-        return new IndexOrigin(firstSeqNo, sourceUuid, branched, merged, next, unfinished, askedSettings, unknown);
+        return new IndexOrigin(
+                firstSeqNo, sourceUuid, branched, merged, next, unfinished, askedSettings, lineStart, unknown);
     }
 
     public IndexOrigin with(Unfinished next) {
-        return new IndexOrigin(firstSeqNo, sourceUuid, branched, merged, switchPoint, next, askedSettings, unknown);
+        return new IndexOrigin(
+                firstSeqNo, sourceUuid, branched, merged, switchPoint, next, askedSettings, lineStart, unknown);
     }
 
     public IndexOrigin withAskedSettings(List<String> next) {
-        return new IndexOrigin(firstSeqNo, sourceUuid, branched, merged, switchPoint, unfinished, next, unknown);
+        return new IndexOrigin(
+                firstSeqNo, sourceUuid, branched, merged, switchPoint, unfinished, next, lineStart, unknown);
+    }
+
+    public IndexOrigin withLineStart(String uuid) {
+        return new IndexOrigin(
+                firstSeqNo, sourceUuid, branched, merged, switchPoint, unfinished, askedSettings, uuid, unknown);
     }
 }

@@ -70,7 +70,15 @@ public record Rebuild(
     /** For a target that stays though it will get no more copies. Searches would take a part for the whole. */
     public Catalog closeTarget(Catalog catalog) {
         IndexMetadata index = catalog.byUuid(target);
-        return index != null && index.definition().damage() == null ? catalog.with(index.asUnfinished()) : catalog;
+        return index == null ? catalog : catalog.with(index.asUnfinished());
+    }
+
+    /** Writes into the definition of each {@linkplain IndexMetadata#abandoned abandoned} target, once that is whole, that it is unfinished. */
+    static Catalog withMendedTargetsClosed(Catalog catalog) {
+        return catalog.withAll(catalog.indices().values().stream()
+                .filter(index -> index.abandoned() && index.definition().damage() == null)
+                .map(IndexMetadata::asUnfinished)
+                .toList());
     }
 
     public static SluiceException takesNoWrites(IndexMetadata target) {

@@ -236,6 +236,7 @@ public record Region(
                 index.definition(),
                 index.aliases(),
                 fence.promotion == null ? null : fence.leading(fence.promotion),
+                index.abandoned(),
                 index.unknown());
     }
 

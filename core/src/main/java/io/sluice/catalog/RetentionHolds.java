@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 public record RetentionHolds(List<SnapshotEntry> snapshots, List<Job> jobs, List<Loan> loans) {
     public static final RetentionHolds NONE = new RetentionHolds(List.of(), List.of(), List.of());
 
+    public static final int MAX_SNAPSHOTS = 500;
+
     /**
      * Work that one node is doing.
      *

@@ -154,6 +154,11 @@ public final class SharedCatalog implements CatalogService {
     }
 
     @Override
+    public CatalogRules rules() {
+        return stored.rules();
+    }
+
+    @Override
     public long unansweredMillis() {
         return stored.unansweredMillis();
     }

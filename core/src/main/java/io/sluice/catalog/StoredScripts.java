@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public record StoredScripts(SortedMap<String, String> sources) {
     public static final StoredScripts NONE = new StoredScripts(new TreeMap<>());
 
+    /** The kind of a search template's {@link Attachment}. Scripts and search templates share their ids. */
+    public static final String TEMPLATE_KIND = "search_template";
+
     /** Of ids and sources together. */
     private static final int MAX_CHARACTERS = 1 << 20;
 
@@ -59,5 +62,26 @@ public record StoredScripts(SortedMap<String, String> sources) {
         SortedMap<String, String> next = new TreeMap<>(sources);
         next.remove(id);
         return new StoredScripts(next);
+    }
+
+    static boolean isShared(String id, Catalog catalog) {
+        return catalog.scripts().source(id) != null && catalog.extensions().attachment(TEMPLATE_KIND, id) != null;
+    }
+
+    /**
+     * The changed catalog, in which each script or search template that the change has brought replaces one of the other kind. If it
+     * has brought both, the template stays, which is the one that users were shown.
+     */
+    public static Catalog withOneOfEachId(Catalog before, Catalog changed) {
+        Catalog next = changed;
+        for (Attachment template : changed.extensions().attachments()) {
+            String id = template.name();
+            if (!template.kind().equals(TEMPLATE_KIND) || changed.scripts().source(id) == null) continue;
+            if (!template.equals(before.extensions().attachment(TEMPLATE_KIND, id)))
+                next = next.with(next.scripts().without(id));
+            else if (!changed.scripts().require(id).equals(before.scripts().source(id)))
+                next = next.with(next.extensions().detaching(template::equals));
+        }
+        return next;
     }
 }

@@ -1,5 +1,6 @@
 package io.sluice.catalog;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -34,10 +35,20 @@ public record StoredTemplates(SortedMap<TemplateName, String> bodies) {
         public int compareTo(TemplateName other) {
             return ORDER.compare(this, other);
         }
+
+        /** The part of its body that has settings, mappings and aliases. */
+        public JsonNode blueprintIn(JsonNode body) {
+            return kind == TemplateKind.LEGACY ? body : body.path("template");
+        }
     }
 
     public StoredTemplates {
         bodies = Collections.unmodifiableSortedMap(new TreeMap<>(bodies));
+    }
+
+    /** An empty object if there is none. */
+    JsonNode parsed(TemplateName key) {
+        return Definition.parse(bodies.getOrDefault(key, "{}"));
     }
 
     public StoredTemplates with(TemplateName key, String body) {

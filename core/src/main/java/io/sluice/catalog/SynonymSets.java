@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /** Which sets of synonyms an index's analysis names. Each set is an {@link Attachment}, so it can change while the index is open. */
 public final class SynonymSets {
@@ -74,15 +73,5 @@ public final class SynonymSets {
         if (set == null)
             throw new SluiceException(404, "resource_not_found_exception", "synonyms set [" + name + "] not found");
         return set;
-    }
-
-    /** Throws a 400 if an index has come to name a set that the catalog lacks. Sets need feature level 3, and so does such an index. */
-    public static void requireNewlyNamed(@Nullable IndexMetadata was, IndexMetadata now, Catalog catalog) {
-        for (String name : namedBy(now)) {
-            if (catalog.extensions().attachment(KIND, name) != null
-                    || (was != null && namedBy(was).contains(name))) continue;
-            throw SluiceException.illegalArgument("[" + now.name() + "] names the synonyms set [" + name
-                    + "], which does not exist. Store it first, with PUT /_synonyms/" + name);
-        }
     }
 }

@@ -20,6 +20,8 @@ public final class Keys {
     public static final String BEGUN = "begun/";
     public static final String CATALOG_MARK = BEGUN + CATALOG;
     public static final String JOBS = "jobs/";
+    public static final String JOB_ORDERS = JOBS + "orders/";
+    public static final String JOB_RECORDS = JOBS + "records/";
     public static final String PROBES = "probes/";
     public static final String RACE_MARKERS = PROBES + "racing-";
 

@@ -235,13 +235,19 @@ final class CatalogMirror {
         UnaryOperator<Catalog> items = indices.hasLostItems(base)
                 ? UnaryOperator.identity()
                 : readItems(base, indices, added.isEmpty() ? order.occasion() : Occasion.START, copies);
-        BiFunction<Catalog, List<IndexMetadata>, Catalog> change = (catalog, adding) -> {
-            requireAsPlanned(own, catalog);
+        BiFunction<Catalog, List<IndexMetadata>, Catalog> mirror = (catalog, adding) -> {
             Catalog ordered = order.change().apply(items.apply(prepare.apply(catalog)));
             Catalog cleared = indices.withoutCancelledTargets(ordered);
             return indices.apply(cleared.withAll(adding.stream()
                     .filter(index -> MirroredIndices.hasRoomFor(cleared, index.name()))
                     .toList()));
+        };
+        BiFunction<Catalog, List<IndexMetadata>, Catalog> change = (catalog, adding) -> {
+            requireAsPlanned(own, catalog);
+            // An order is refused, and a new index waits, before any follower is paused.
+            return isOrdered || !adding.isEmpty()
+                    ? mirror.apply(catalog, adding)
+                    : Misfits.mirroredWithout(catalog, some -> mirror.apply(some, adding), catalogs.rules());
         };
         try {
             fibers.await(catalogs.update(catalog -> change.apply(catalog, added), terms));

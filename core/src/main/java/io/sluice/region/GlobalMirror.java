@@ -8,9 +8,11 @@ import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.Following;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.OwedFence;
+import io.sluice.catalog.References;
 import io.sluice.catalog.Region;
 import io.sluice.catalog.StoredScripts;
 import io.sluice.catalog.StoredTemplates;
+import io.sluice.catalog.StoredTemplates.TemplateName;
 import io.sluice.catalog.SynonymSets;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
@@ -21,6 +23,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What one catalog of the leader makes of this cluster's scripts, templates and attachments, its <i>items</i>. Only what has changed there since
@@ -67,14 +70,35 @@ final class GlobalMirror {
         Set<String> keys = new TreeSet<>(offered.keySet());
         keys.addAll(ours.taken().keySet());
         if (occasion == Occasion.FOLLOWING_BACK) keys.addAll(others.taken().keySet());
+        Set<String> readable = new HashSet<>(offered.keySet());
         for (Attachment each : theirs.extensions().attachments()) {
             if (!isUnreadable.test(each)) continue;
+            readable.remove(Following.keyOf(each));
             keys.remove(Following.keyOf(each));
             offered.compute(Following.keyOf(each), (key, _) -> ours.taken().get(key));
         }
         if (occasion == Occasion.FOLLOWING_BACK)
             keys.stream().filter(key -> !isSame(key, own)).forEach(changed::add);
         else sortOut(keys, own, occasion == Occasion.START);
+        namedByWhatComes(own, occasion)
+                .filter(key -> !present.containsKey(key) && readable.contains(key))
+                .forEach(changed::add);
+    }
+
+    /** This cluster may have deleted such an item while nothing here named it. */
+    private Stream<String> namedByWhatComes(Catalog own, Occasion occasion) {
+        Stream<IndexMetadata> indices = occasion != Occasion.ROUTINE
+                ? theirs.indices().values().stream()
+                : MirroredIndices.followers(own)
+                        .map(index -> theirs.byUuid(index.requireRegion().peer().uuid()))
+                        .filter(Objects::nonNull);
+        List<TemplateName> templates = theirs.templates().bodies().keySet().stream()
+                .filter(name -> changed.contains(Following.keyOf(name)))
+                .toList();
+        return Stream.concat(
+                        indices.flatMap(References::of),
+                        templates.stream().flatMap(name -> References.of(name, theirs.templates())))
+                .map(References.Target::key);
     }
 
     private void sortOut(Set<String> keys, Catalog own, boolean starts) {
@@ -159,6 +183,7 @@ final class GlobalMirror {
         if (changesNothing()) return own;
         Set<String> replaced = new TreeSet<>(changed);
         Set<String> used = namedBy(users, own);
+        used.addAll(namedByTemplates(own));
         replaced.removeIf(key -> !offered.containsKey(key) && used.contains(key));
         SortedMap<String, String> sources = new TreeMap<>(ours.sources());
         sources.keySet().removeAll(kept);
@@ -172,7 +197,7 @@ final class GlobalMirror {
         Following.LeaderState from = Formats.atLevel(Formats.LINEAGE_LEVEL)
                 ? new Following.LeaderState(theirs.clusterUuid(), leader.mark())
                 : null;
-        return own.with(new StoredScripts(merged(
+        Catalog next = own.with(new StoredScripts(merged(
                         own.scripts().sources(),
                         theirs.scripts().sources(),
                         id -> replaced.contains(Following.keyOfScript(id)))))
@@ -184,14 +209,35 @@ final class GlobalMirror {
                         .detaching(each -> replaced.contains(Following.keyOf(each)))
                         .attaching(whole)
                         .with(own.extensions().following().having(offered, sources, from)));
+        return StoredScripts.withOneOfEachId(own, next);
+    }
+
+    /** By those that this cluster will have, and by the components which stay for them. */
+    private Set<String> namedByTemplates(Catalog own) {
+        StoredTemplates next = new StoredTemplates(merged(
+                own.templates().bodies(),
+                theirs.templates().bodies(),
+                name -> changed.contains(Following.keyOf(name))));
+        Set<String> keys = new HashSet<>();
+        next.bodies().keySet().forEach(name -> References.of(name, next).forEach(target -> keys.add(target.key())));
+        for (TemplateName name : own.templates().bodies().keySet()) {
+            if (!next.bodies().containsKey(name) && keys.contains(Following.keyOf(name)))
+                References.of(name, own.templates()).forEach(target -> keys.add(target.key()));
+        }
+        return keys;
     }
 
     private static Set<String> namedBy(Iterable<IndexMetadata> indices, Catalog own) {
         Set<String> keys = new HashSet<>();
         for (IndexMetadata index : indices) {
-            if (index.definition().damage() != null) continue;
-            SynonymSets.usedBy(index, own).forEach(set -> keys.add(Following.keyOf(set)));
-            keys.add(Following.keyOf(new StoredTemplates.TemplateName(
+            if (index.definition().damage() != null) {
+                own.extensions().attachments().stream()
+                        .filter(each -> each.kind().equals(SynonymSets.KIND))
+                        .forEach(set -> keys.add(Following.keyOf(set)));
+                continue;
+            }
+            References.of(index).forEach(target -> keys.add(target.key()));
+            keys.add(Following.keyOf(new TemplateName(
                     StoredTemplates.TemplateKind.SEARCH_PIPELINE,
                     index.settings().path("search").path("default_pipeline").asText())));
         }

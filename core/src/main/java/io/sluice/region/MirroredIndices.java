@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What one catalog of the leader makes of this cluster's indices. It must have been read after they last took anything from there. */
 record MirroredIndices(CatalogObject leader) {
-    private static final String WRITE_INDEX = "is_write_index";
-
     static Stream<IndexMetadata> followers(Catalog catalog) {
         return catalog.indices().values().stream()
                 .filter(index -> index.region() != null && index.region().follows());
@@ -28,6 +26,7 @@ record MirroredIndices(CatalogObject leader) {
     /** Why the leader's index cannot be followed, or null if it can. */
     static @Nullable String objectionTo(IndexMetadata index) {
         if (index.definition().damage() != null) return index.definition().damage();
+        if (index.abandoned()) return "[" + index.name() + "] is unfinished, since its rebuild was given up";
         boolean leads = index.region() == null || index.region().role() == Region.Role.LEADING;
         return leads ? null : "[" + index.name() + "] does not lead in the other region";
     }
@@ -104,11 +103,12 @@ record MirroredIndices(CatalogObject leader) {
     Catalog apply(Catalog before) {
         Catalog own = withoutCancelledTargets(before);
         Catalog next = changing(own, followers(own), index -> mirrored(index, own));
-        return changing(
+        Catalog all = changing(
                 next,
                 next.indices().values().stream()
                         .filter(index -> isOf(index) && index.requireRegion().standsStill()),
                 index -> withoutMovedAliases(index, next));
+        return Misfits.withOneWriteIndex(own, all);
     }
 
     Catalog withoutCancelledTargets(Catalog own) {
@@ -162,7 +162,7 @@ record MirroredIndices(CatalogObject leader) {
                     + (theirs().indices().containsKey(region.peer().name())
                             ? ", and another index has its name. Delete this one to follow that"
                             : "")));
-        if (source.definition().damage() != null) return index;
+        if (source.definition().damage() != null || source.abandoned()) return index;
         Region there = source.region();
         boolean isFencedByIt = there != null
                 && there.role() == Region.Role.FENCED
@@ -193,10 +193,6 @@ record MirroredIndices(CatalogObject leader) {
             List<IndexMetadata> leading =
                     own.byAlias(alias).stream().filter(MirroredIndices::leads).toList();
             if (own.indices().containsKey(alias) || !mayJoin(alias, leading, own)) aliases.remove(alias);
-            else if (leading.stream()
-                    .anyMatch(index ->
-                            index.aliases().path(alias).path(WRITE_INDEX).asBoolean()))
-                aliases.withObjectProperty(alias).remove(WRITE_INDEX);
         }
         return aliases;
     }

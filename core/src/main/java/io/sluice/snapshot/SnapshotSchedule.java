@@ -56,21 +56,6 @@ public final class SnapshotSchedule {
         this.breaks = new CleanupBreaks(2 * graceMillis);
     }
 
-    /** Returns the changed catalog, unless the change makes its schedules together keep more snapshots than a bucket holds. */
-    public static Catalog requireRoom(Catalog before, Catalog changed) {
-        long kept = keptBy(changed);
-        if (kept <= Snapshots.MAX_SNAPSHOTS || kept <= keptBy(before)) return changed;
-        throw SluiceException.illegalArgument("the schedules of all indices together would keep " + kept
-                + " snapshots, which is more than the " + Snapshots.MAX_SNAPSHOTS + " snapshots that a bucket holds."
-                + " Raise an [index.snapshot.interval], or lower an [index.snapshot.retention].");
-    }
-
-    private static long keptBy(Catalog catalog) {
-        return scheduledIn(catalog).stream()
-                .mapToLong(index -> SnapshotTimetable.of(index.settings()).kept() + 1)
-                .sum();
-    }
-
     /** A snapshot of an index that a rebuild has half filled would stand for its whole interval. */
     private static List<IndexMetadata> scheduledIn(Catalog catalog) {
         return catalog.indices().values().stream()

@@ -44,9 +44,8 @@ import java.util.stream.Stream;
 public final class Snapshots {
 
     /** The catalog lists them all, and a node that cleans up keeps 8 bytes for each object of each. */
-    public static final int MAX_SNAPSHOTS = 500;
-
     private static final long STORE_PATIENCE_MILLIS = 30_000;
+
     private static final long ORPHANS_EVERY_MILLIS = 5_000;
     private static final int MOST_ROUNDS_TO_READ_ALL_PINS = 60;
     private static final int LOOKS_AT_ONCE = 8;
@@ -205,9 +204,9 @@ public final class Snapshots {
     private static void requireRoom(Catalog catalog, String name) {
         if (catalog.holds().snapshot(name).isPresent())
             throw new AlreadyExistsException("invalid_snapshot_name_exception", "a snapshot named [" + name + "]");
-        if (catalog.holds().snapshots().size() >= MAX_SNAPSHOTS)
-            throw SluiceException.illegalArgument(
-                    "the bucket has " + MAX_SNAPSHOTS + " snapshots, which is the limit. Delete one first.");
+        if (catalog.holds().snapshots().size() >= RetentionHolds.MAX_SNAPSHOTS)
+            throw SluiceException.illegalArgument("the bucket has " + RetentionHolds.MAX_SNAPSHOTS
+                    + " snapshots, which is the limit. Delete one first.");
     }
 
     /** Gives the step what a snapshot that has succeeded holds. That counts until the step has ended. */
@@ -245,7 +244,7 @@ public final class Snapshots {
                                     .shard()
                                     .indexUuid()));
             UnaryOperator<Catalog> trial = catalog -> {
-                var _ = checked.apply(catalog);
+                catalogs.rules().check(catalog.with(catalog.holds().with(job)), checked.apply(catalog));
                 return catalog;
             };
             return jobs.run(job, trial, terms, () -> {

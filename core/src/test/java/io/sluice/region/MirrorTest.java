@@ -9,13 +9,18 @@ import static io.sluice.region.Catalogs.switched;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Attachment;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
+import io.sluice.catalog.CatalogRules;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.OwedFence;
 import io.sluice.catalog.Rebuild;
 import io.sluice.catalog.Region;
+import io.sluice.catalog.StoredScripts;
+import io.sluice.catalog.StoredTemplates.TemplateKind;
+import io.sluice.catalog.StoredTemplates.TemplateName;
 import io.sluice.catalog.SynonymSets;
 import io.sluice.id.Ancestry;
 import io.sluice.json.Json;
@@ -201,5 +206,83 @@ final class MirrorTest {
         assertThat(behind("shop", promoted)).containsExactly("shop-1");
         assertThat(regionOf(promoted, "shop-1").promotion().completeAtMillis()).isEqualTo(300);
         assertThat(fencedBy(promoted, SWITCHED)).containsExactly("shop-1", "shop-2");
+    }
+
+    private static IndexMetadata with(IndexMetadata index, String settings) {
+        byte[] json = settings.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+        return index.with(index.definition().next(Json.parse(json).deepCopy(), Json.object()));
+    }
+
+    private static Catalog withSet(Catalog catalog) {
+        return catalog.with(
+                catalog.extensions().attaching(List.of(Attachment.of(SynonymSets.KIND, "words", new byte[1]))));
+    }
+
+    private static Catalog lawfullyMirrored(Catalog own, Catalog theirs) {
+        Catalog next = Misfits.mirroredWithout(own, some -> mirrored(some, theirs), CatalogRules.WITH_ANY_SHARDS);
+        CatalogRules.WITH_ANY_SHARDS.check(own, next);
+        assertThat(mirrored(next, theirs)).isEqualTo(next);
+        return next;
+    }
+
+    @Test
+    void aSetThatWasDeletedHereComesBackWithTheIndexThatNamesIt() {
+        Catalog west = mirrored(WEST, withSet(EAST));
+        west = west.with(west.extensions().detaching(_ -> true));
+        Catalog east = withSet(EAST).with(with(FIRST, "{'analysis':{'filter':{'f':{'synonyms_set':'words'}}}}"));
+
+        assertThat(lawfullyMirrored(west, east).extensions().attachments()).hasSize(1);
+    }
+
+    @Test
+    void whatATemplateOfThisClusterNamesOutlivesItsDeletionAtTheLeader() {
+        var part = new TemplateName(TemplateKind.COMPONENT, "part");
+        String body = "{'template':{'settings':{'index':{'analysis':{'filter':{'f':{'synonyms_set':'words'}}}}}}}";
+        Catalog west = mirrored(WEST, withSet(EAST).with(EAST.templates().with(part, body.replace('\'', '"'))));
+        west = west.with(west.templates()
+                .with(new TemplateName(TemplateKind.COMPOSABLE, "own"), "{\"composed_of\":[\"part\"]}"));
+
+        Catalog next = lawfullyMirrored(west, EAST);
+
+        assertThat(next.templates()).isEqualTo(west.templates());
+        assertThat(next.extensions().attachments()).hasSize(1);
+    }
+
+    @Test
+    void theLeadersScriptReplacesASearchTemplateOfItsId() {
+        Catalog west = WEST.with(
+                WEST.extensions().attaching(List.of(Attachment.of(StoredScripts.TEMPLATE_KIND, "front", new byte[1]))));
+
+        Catalog next = lawfullyMirrored(west, with(EAST, "front", "east's"));
+
+        assertThat(next.scripts().source("front")).isEqualTo("east's");
+        assertThat(next.extensions().attachments()).isEmpty();
+    }
+
+    @Test
+    void aFollowerWhoseChangeDoesNotFitIsPausedAlone() {
+        String schedule = "{'snapshot':{'interval':'30m'}}";
+        IndexMetadata other = index("east", "other");
+        Catalog west = following(WEST, EAST.with(other), "other").with(with(index("west", "own"), schedule));
+
+        Catalog next =
+                lawfullyMirrored(west, EAST.with(with(FIRST, schedule)).with(with(other, "{'gc_deletes':'1h'}")));
+
+        assertThat(regionOf(next, "shop-1").reason()).contains("500 snapshots");
+        assertThat(next.indices().get("other").settings().has("gc_deletes")).isTrue();
+    }
+
+    @Test
+    void anAliasKeepsOneWriteIndexThoughItsLastIsPaused() {
+        ObjectNode writing = Json.object();
+        writing.putObject("shop").put("is_write_index", true);
+        IndexMetadata second = index("east", "shop-2", "shop");
+        Catalog east = EAST.with(FIRST.withAliases(writing)).with(second);
+        Catalog west = following(cluster("west"), east, "shop-1", "shop-2");
+        west = west.with(MirroredIndices.paused(west.indices().get("shop-1"), Region.BY_OPERATOR));
+
+        Catalog next = lawfullyMirrored(west, east.with(FIRST).with(second.withAliases(writing)));
+
+        assertThat(CatalogRules.claimantsOf("shop", next)).hasSize(1);
     }
 }

@@ -9,7 +9,6 @@ import io.sluice.catalog.IndexOrigin;
 import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Keys;
-import io.sluice.snapshot.Snapshots;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -163,7 +162,7 @@ final class ScheduleSimulationTest implements SimBucket.Observer {
         rig = new BackupRig(0, directory);
         rig.change(catalog -> {
             RetentionHolds holds = catalog.holds();
-            for (int i = 0; i < Snapshots.MAX_SNAPSHOTS; i++)
+            for (int i = 0; i < RetentionHolds.MAX_SNAPSHOTS; i++)
                 holds = holds.with(new SnapshotEntry(
                         "s" + i, "s" + i, List.of(), 0, "{}", 0, 0, SnapshotEntry.State.FAILED, "", false));
             return catalog.with(holds);

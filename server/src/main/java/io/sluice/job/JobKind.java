@@ -17,7 +17,7 @@ public interface JobKind {
     /** Shuts out the earlier runners of a job that is being given up. */
     default void abandon(JobRun run) {}
 
-    /** For how long after its start a job keeps its entry in the catalog though it has ended, so that a repeat of its request finds it. */
+    /** For how long after its end a job keeps its entry in the catalog, so that a repeat of its request finds it. */
     default Duration rememberedFor() {
         return Duration.ZERO;
     }

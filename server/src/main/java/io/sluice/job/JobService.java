@@ -230,14 +230,17 @@ public final class JobService implements AutoCloseable {
         return Stream.concat(registry.latest(store.within(JobStore.READ_PATIENCE)).stream(), runners.ids().stream());
     }
 
-    /** Those that started within that time, by this node's clock. Of the ones that have ended, only those still {@linkplain JobKind#rememberedFor remembered}. */
-    public List<JobRecord> startedWithin(Duration age) {
+    /**
+     * Those that have not ended or are still {@linkplain JobKind#rememberedFor remembered}, whatever any clock says. Below feature level
+     * 3, also those that started within that time.
+     */
+    public List<JobRecord> recent(Duration age) {
         long firstId = (System.currentTimeMillis() - age.toMillis()) * JobRecord.Label.IDS_PER_MILLI;
         // A controller of release 0.5.0 removes an entry as soon as its job has ended.
         List<Long> ended = Formats.atLevel(3)
                 ? List.of()
                 : store.within(JobStore.READ_PATIENCE).withRecords();
-        return wholeRecords(Stream.concat(mayBeUnfinished(), ended.stream()).filter(id -> id >= firstId))
+        return wholeRecords(Stream.concat(mayBeUnfinished(), ended.stream().filter(id -> id >= firstId)))
                 .toList();
     }
 

@@ -34,8 +34,6 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
     static final Duration READ_PATIENCE = Duration.ofSeconds(5);
     static final Duration WRITE_PATIENCE = Duration.ofSeconds(30);
 
-    private static final String ORDERS = Keys.JOBS + "orders/";
-    private static final String RECORDS = Keys.JOBS + "records/";
     private static final String PARTS = Keys.JOBS + "parts/";
     private static final Pattern ID = Pattern.compile(Keys.JOBS + "\\w+/(\\d{1,18})(/.*)?");
 
@@ -71,12 +69,12 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
     /** False if the id is taken. */
     boolean createOrder(long id, byte[] order) {
         byte[] bytes = JobPart.encode(order);
-        return ask(requests -> requests.write(ORDERS + id, bytes, BlobStore.Condition.ABSENT))
+        return ask(requests -> requests.write(Keys.JOB_ORDERS + id, bytes, BlobStore.Condition.ABSENT))
                 instanceof Requests.Outcome.Won;
     }
 
     boolean hasOrder(long id) {
-        return get(ORDERS + id).isPresent();
+        return get(Keys.JOB_ORDERS + id).isPresent();
     }
 
     /** Gives the record that the bucket then has under its id. */
@@ -87,7 +85,7 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
     /** Gives what the bucket then has, which is that very record if the write has won. */
     private Stored<JobRecord> write(JobState replaced, JobRecord job, BlobStore.Condition condition) {
         replaced.requireStepTo(job.state());
-        String key = RECORDS + job.label().id();
+        String key = Keys.JOB_RECORDS + job.label().id();
         byte[] bytes = job.encode();
         Runnable ifAbsent = () -> {
             if (condition instanceof BlobStore.Condition.Matches) throw missing(key);
@@ -111,11 +109,11 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
     }
 
     Optional<Stored<JobRecord>> record(long id) {
-        return get(RECORDS + id).map(blob -> Stored.of(RECORDS + id, blob, JobRecord::decode));
+        return get(Keys.JOB_RECORDS + id).map(blob -> Stored.of(Keys.JOB_RECORDS + id, blob, JobRecord::decode));
     }
 
     Optional<byte[]> order(long id) {
-        return content(ORDERS + id);
+        return content(Keys.JOB_ORDERS + id);
     }
 
     /** Throws if it is damaged or lost, unless the job has ended meanwhile. */
@@ -123,7 +121,8 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
         Optional<byte[]> order = order(id);
         // An order is stored before its record, and goes only once that has an ending.
         if (order.isEmpty()
-                && record(id).filter(job -> job.value().ending() == null).isPresent()) throw missing(ORDERS + id);
+                && record(id).filter(job -> job.value().ending() == null).isPresent())
+            throw missing(Keys.JOB_ORDERS + id);
         return order;
     }
 
@@ -133,7 +132,7 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
         return record(id)
                 .or(() -> ask(requests -> requests.list(PARTS + id + "/")).isEmpty()
                         ? Optional.empty()
-                        : Optional.of(record(id).orElseThrow(() -> missing(RECORDS + id))));
+                        : Optional.of(record(id).orElseThrow(() -> missing(Keys.JOB_RECORDS + id))));
     }
 
     /** For a job with an entry and no record. No listing tells for sure that it has no parts, and a rebuild has none. */
@@ -141,7 +140,7 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
         return JobRecord.standIn(
                 id,
                 JobRecord.Ending.givenUp(
-                        missing(RECORDS + id).getMessage() + ", or its node ended before it began the job"));
+                        missing(Keys.JOB_RECORDS + id).getMessage() + ", or its node ended before it began the job"));
     }
 
     private static CorruptDataException missing(String key) {
@@ -150,7 +149,7 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
 
     /** Ends a job whatever has become of its record. */
     void end(long id, JobRecord.Ending ending) {
-        BlobStore.Blob blob = get(RECORDS + id).orElse(null);
+        BlobStore.Blob blob = get(Keys.JOB_RECORDS + id).orElse(null);
         if (blob == null) {
             createRecord(JobRecord.standIn(id, ending));
             return;
@@ -179,11 +178,11 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
 
     /** The jobs that have not ended, or have just done so. Like every listing, it may be out of date. */
     List<Long> withOrders() {
-        return idsUnder(ORDERS);
+        return idsUnder(Keys.JOB_ORDERS);
     }
 
     List<Long> withRecords() {
-        return idsUnder(RECORDS);
+        return idsUnder(Keys.JOB_RECORDS);
     }
 
     List<Long> withParts() {
@@ -203,12 +202,12 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
     void deleteWork(long id, Collection<String> knownParts) {
         Set<String> keys = new LinkedHashSet<>(ask(requests -> requests.list(PARTS + id + "/")));
         knownParts.forEach(name -> keys.add(PARTS + id + "/" + name));
-        keys.add(ORDERS + id);
+        keys.add(Keys.JOB_ORDERS + id);
         delete(List.copyOf(keys));
     }
 
     void deleteRecord(long id) {
-        delete(List.of(RECORDS + id));
+        delete(List.of(Keys.JOB_RECORDS + id));
     }
 
     private void delete(List<String> keys) {

@@ -5,6 +5,7 @@ import io.sluice.binary.UnknownFieldException;
 import io.sluice.cluster.ClusterView;
 import io.sluice.format.Stored;
 import io.sluice.runtime.Clock;
+import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Expiry;
 import io.sluice.runtime.Moment;
 import java.time.Duration;
@@ -38,8 +39,8 @@ final class JobSupervisor {
     private final JobStore store;
     private final RepeatedFailures damagedReads = new RepeatedFailures();
 
-    /** For each job that has ended and is still {@linkplain JobKind#rememberedFor remembered}, until when. */
-    private final Map<Long, Long> remembered = new ConcurrentHashMap<>();
+    /** For each job that has ended and is still {@linkplain JobKind#rememberedFor remembered}, until when. No wall clock counts, since its node's may differ. */
+    private final Map<Long, Deadline> remembered = new ConcurrentHashMap<>();
 
     private volatile LongConsumer onDamaged = _ -> {};
 
@@ -98,9 +99,9 @@ final class JobSupervisor {
 
     /** Taking a live runner for dead only costs time. */
     private void supervise(List<Long> jobs) {
-        remembered.values().removeIf(until -> until <= System.currentTimeMillis());
+        remembered.keySet().retainAll(Set.copyOf(registry.known()));
         List<Long> ids = new ArrayList<>(jobs);
-        ids.removeIf(id -> runners.ids().contains(id) || remembered.containsKey(id));
+        ids.removeIf(id -> runners.ids().contains(id) || isRemembered(id));
         if (!ids.isEmpty()) ids.removeAll(runners.claimedAnywhere());
         List<Long> over = new ArrayList<>(each(ids, this::resumeOrClear));
         over.retainAll(Set.copyOf(registry.known()));
@@ -137,9 +138,13 @@ final class JobSupervisor {
         if (patient.hasOrder(job.id())) patient.deleteWork(job.id(), List.of());
         JobKind kind = runners.kinds().get(job.action());
         if (kind == null || kind.rememberedFor().isZero()) return true;
-        long until = job.startMillis() + kind.rememberedFor().toMillis();
-        remembered.put(job.id(), until);
-        return until <= System.currentTimeMillis();
+        remembered.putIfAbsent(job.id(), Deadline.after(Moment.now(Clock.SYSTEM), kind.rememberedFor()));
+        return !isRemembered(job.id());
+    }
+
+    private boolean isRemembered(long id) {
+        Deadline until = remembered.get(id);
+        return until != null && !until.hasPassed();
     }
 
     private void resume(JobStore patient, Stored<JobRecord> found) {

@@ -17,6 +17,7 @@ import io.sluice.catalog.CatalogMark;
 import io.sluice.catalog.SharedCatalog;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
+import io.sluice.cluster.ShardLimit;
 import io.sluice.format.Head;
 import io.sluice.http.Vertxes;
 import io.sluice.id.ShardId;
@@ -224,6 +225,7 @@ final class Node {
                 addresses,
                 new NodeMemberHost(fibers, bucket, catalog, status));
         cluster.onChange(copyPace::onLayout);
+        storedCatalog.limitShardsBy(() -> ShardLimit.of(cluster.layout()));
         catalog.standOn(cluster.leases());
         catalog.suspectTwinWhile(cluster.leases()::mayHaveStrays);
         primaries = new Primaries(catalog, schemas, cluster, transport, Scheduler.system(), ledger);

@@ -1,5 +1,6 @@
 package io.sluice.write;
 
+import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.IndexOrigin;
@@ -39,7 +40,7 @@ public record Lineage(String sourceUuid, List<Routing.Spread> merged) {
 
     /** The uuid of the index whose aliases this one takes at its switch, or empty if it has no switch. */
     private static String replacedBy(IndexMetadata index) {
-        if (index.definition().damage() != null) return "";
+        if (index.definition().damage() != null || index.abandoned()) return "";
         IndexOrigin origin = index.origin();
         return origin.branched() || origin.unfinished() != IndexOrigin.Unfinished.NO ? "" : origin.sourceUuid();
     }
@@ -73,7 +74,21 @@ public record Lineage(String sourceUuid, List<Routing.Spread> merged) {
         Set<KeySpread> merged = new LinkedHashSet<>(source.origin().merged());
         Routing.Spread spread = Routing.Spread.of(source);
         if (Routing.bringsShardsTogether(source, target)) merged.add(new KeySpread(spread.shards(), spread.slots()));
-        return target.with(target.origin().withSource(source.uuid(), branched, List.copyOf(merged)));
+        IndexOrigin origin = target.origin().withSource(source.uuid(), branched, List.copyOf(merged));
+        boolean namesLine = !branched && Formats.atLevel(Formats.LINEAGE_LEVEL);
+        return target.with(namesLine ? origin.withLineStart(lineStartOf(source)) : origin);
+    }
+
+    /** Or empty if it is not known. */
+    private static String lineStartOf(IndexMetadata index) {
+        IndexOrigin origin = index.origin();
+        return origin.hasSource() && !origin.branched() ? origin.lineStart() : index.uuid();
+    }
+
+    /** Whether the other cannot be among its {@link #forebears}, whichever of those have been deleted. */
+    public static boolean isOfAnotherLine(IndexMetadata index, IndexMetadata other) {
+        String start = lineStartOf(index);
+        return !start.isEmpty() && other.definition().damage() == null && !start.equals(lineStartOf(other));
     }
 
     /** A target that was begun at feature level 1 names its source only from its switch on. It has carried no markers. */

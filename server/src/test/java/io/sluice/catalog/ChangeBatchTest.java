@@ -1,5 +1,6 @@
 package io.sluice.catalog;
 
+import static io.sluice.catalog.CatalogRules.WITH_ANY_SHARDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,7 +27,7 @@ class ChangeBatchTest {
         var _ = create("fine", whole, whole, Json.object().set("a", whole));
 
         Catalog empty = Catalog.empty(new Random(1));
-        Catalog stored = batch.applyTo(empty);
+        Catalog stored = batch.applyTo(empty, WITH_ANY_SHARDS);
         batch.onStored(CatalogDelta.between(empty, stored));
 
         assertThat(stored.indices()).containsOnlyKeys("fine");
@@ -44,7 +45,7 @@ class ChangeBatchTest {
 
         var _ = batch.add(catalog -> catalog.with(read.withClosed(true)));
         restore(read.copy("c", "uc", 0));
-        Catalog stored = batch.applyTo(Catalog.empty(new Random(1)).with(read));
+        Catalog stored = batch.applyTo(Catalog.empty(new Random(1)).with(read), WITH_ANY_SHARDS);
         assertThat(stored.indices()).containsOnlyKeys("a", "c");
         assertThat(stored.indices().get("a").closed()).isTrue();
     }
@@ -55,7 +56,8 @@ class ChangeBatchTest {
         for (String name : List.of("a", "b", "c", "d"))
             restore(new IndexMetadata(name, "u" + name, 0, 1, 0, 1_000, Json.object(), large, 1, Json.object()));
 
-        assertThat(batch.applyTo(Catalog.empty(new Random(1))).indices()).containsOnlyKeys("a", "b", "c");
+        assertThat(batch.applyTo(Catalog.empty(new Random(1)), WITH_ANY_SHARDS).indices())
+                .containsOnlyKeys("a", "b", "c");
     }
 
     @Test
@@ -67,7 +69,7 @@ class ChangeBatchTest {
         var third = create("c", Json.object(), large, Json.object());
 
         Catalog empty = Catalog.empty(new Random(1));
-        Catalog stored = batch.applyTo(empty);
+        Catalog stored = batch.applyTo(empty, WITH_ANY_SHARDS);
         batch.onStored(CatalogDelta.between(empty, stored));
 
         assertThat(stored.indices()).containsOnlyKeys("a", "b");
@@ -77,13 +79,13 @@ class ChangeBatchTest {
     @Test
     void norCanTheFiltersOfAliases() {
         ObjectNode aliases = Json.object();
-        ArrayNode sellers = aliases.withArray("/a/filter/terms/seller");
+        ArrayNode sellers = aliases.withArray("/sellers/filter/terms/seller");
         for (int n = 0; n < 500; n++) sellers.add("seller" + n);
         var _ = create("a", Json.object(), Json.object(), aliases);
         var second = create("b", Json.object(), Json.object(), aliases);
 
         Catalog empty = Catalog.empty(new Random(1));
-        Catalog stored = batch.applyTo(empty);
+        Catalog stored = batch.applyTo(empty, WITH_ANY_SHARDS);
         batch.onStored(CatalogDelta.between(empty, stored));
 
         assertThat(stored.indices()).containsOnlyKeys("a");
@@ -102,8 +104,9 @@ class ChangeBatchTest {
         }
         var _ = batch.add(old -> old.with(old.indices().get("a").withClosed(true)));
 
-        IndexMetadata stored =
-                batch.applyTo(Catalog.empty(new Random(1))).indices().get("a");
+        IndexMetadata stored = batch.applyTo(Catalog.empty(new Random(1)), WITH_ANY_SHARDS)
+                .indices()
+                .get("a");
         assertThat(stored.aliases().size()).isBetween(400, 500);
         assertThat(stored.closed()).isTrue();
     }
@@ -120,8 +123,9 @@ class ChangeBatchTest {
         }
         var _ = batch.add(old -> old.with(old.indices().get("a").withClosed(true)));
 
-        IndexMetadata stored =
-                batch.applyTo(Catalog.empty(new Random(1))).indices().get("a");
+        IndexMetadata stored = batch.applyTo(Catalog.empty(new Random(1)), WITH_ANY_SHARDS)
+                .indices()
+                .get("a");
         assertThat(stored.definition().heapBytes()).isBetween(1L << 18, (1L << 20) / 16 * 5 + 1_000);
         assertThat(stored.closed()).isTrue();
     }

@@ -474,7 +474,7 @@ class JobServiceTest {
         long id = orphan();
         assertThat(second.unfinished()).extracting(job -> job.label().id()).containsExactly(id);
         assertThat(second.unfinishedLabels()).containsOnlyKeys(id);
-        assertThat(second.startedWithin(Duration.ofMinutes(1))).hasSize(1);
+        assertThat(second.recent(Duration.ofMinutes(1))).hasSize(1);
 
         second.register("count", new JobKind() {
             @Override
@@ -516,7 +516,9 @@ class JobServiceTest {
         second.register("count", remembered);
         var _ = start(first, remembered).ending().get();
         second.supervisor().resumeOrphans();
-        assertThat(second.startedWithin(Duration.ofHours(1))).hasSize(1);
+        assertThat(second.recent(Duration.ofHours(1))).hasSize(1);
+        // As on a node whose clock is ten minutes ahead.
+        assertThat(second.recent(Duration.ofMinutes(-5))).hasSize(1);
         assertThat(second.unfinished()).isEmpty();
     }
 

@@ -281,11 +281,11 @@ class RebuildIT {
         String schedule = "{'snapshot.interval':'1d','snapshot.retention':'300d'}";
         String task = start("timed", "", THREE_SHARDS);
         awaitFollowing(task);
+        assertThat(call("PUT", "/timed-1/_settings", schedule).body()).contains("more than the 500");
+        call("POST", "/_tasks/" + task + "/_cancel", "").ok();
+        ended(task);
         call("PUT", "/timed-1/_settings", schedule).ok();
         try {
-            assertThat(switchOver("timed", "").body()).contains("more than the 500");
-            call("POST", "/_tasks/" + task + "/_cancel", "").ok();
-            ended(task);
             assertThat(call("POST", "/timed-1/_rebuild/timed-3", "").body()).contains("more than the 500");
         } finally {
             call("PUT", "/timed-1/_settings", "{'snapshot.interval':null}").ok();

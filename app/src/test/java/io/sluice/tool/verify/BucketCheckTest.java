@@ -13,8 +13,10 @@ import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.DefinitionChange;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Rebuild;
 import io.sluice.catalog.RetentionHolds;
 import io.sluice.format.Head;
+import io.sluice.format.JobPart;
 import io.sluice.format.KeptBucket;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
@@ -87,6 +89,17 @@ class BucketCheckTest {
     void findsOneFlippedBitInAFile() throws Exception {
         bucket.objects().get(file.key())[(int) file.offset() + 5] ^= 1;
         assertDamage(file.file().name() + " fails its checksum");
+    }
+
+    @Test
+    void findsTheMissingOrderOfARebuild() throws Exception {
+        CatalogObject stored = CatalogObject.decode(bucket.objects().get(Keys.CATALOG));
+        String uuid = stored.catalog().indices().firstEntry().getValue().uuid();
+        Catalog rebuilding = stored.catalog().with(Rebuild.begun(7, uuid, uuid, "{}"));
+        bucket.objects().put(Keys.CATALOG, stored.next(rebuilding, 1).encode());
+        assertDamage(Keys.JOB_ORDERS + "7 is missing");
+        bucket.objects().put(Keys.JOB_ORDERS + 7, JobPart.encode(new byte[1]));
+        assertDamage(Keys.JOB_RECORDS + "7 is missing");
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.sluice.blob.Requests;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Extent;
 import io.sluice.format.Keys;
@@ -15,7 +16,6 @@ import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
 import io.sluice.snapshot.PinnedShard;
 import io.sluice.snapshot.SnapshotContent;
-import io.sluice.snapshot.Snapshots;
 import io.sluice.tool.Progress;
 import io.sluice.tool.Text;
 import java.util.Collection;
@@ -258,8 +258,8 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
         if (catalog.holds().lists(entry.uuid())) return catalog;
         if (catalog.holds().snapshot(entry.name()).isPresent())
             throw new IllegalStateException("the bucket to copy to has another snapshot named [" + entry.name() + "]");
-        if (catalog.holds().snapshots().size() >= Snapshots.MAX_SNAPSHOTS)
-            throw new IllegalStateException("the bucket to copy to has " + Snapshots.MAX_SNAPSHOTS
+        if (catalog.holds().snapshots().size() >= RetentionHolds.MAX_SNAPSHOTS)
+            throw new IllegalStateException("the bucket to copy to has " + RetentionHolds.MAX_SNAPSHOTS
                     + " snapshots, which is the limit. Start a cluster on it to delete some, or copy to another.");
         return catalog.with(catalog.holds().with(entry)).withUnwanted(shards);
     }

@@ -8,8 +8,11 @@ import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.DefinitionChange;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Rebuild;
 import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.SnapshotEntry;
+import io.sluice.format.Envelope;
+import io.sluice.format.JobPart;
 import io.sluice.format.Keys;
 import io.sluice.format.Owner;
 import io.sluice.id.ShardId;
@@ -102,6 +105,8 @@ final class BucketCheck {
                 snapshots.put("snapshot " + entry.name(), problems -> checkSnapshot(entry.uuid(), problems));
         }
         confirmAll("snapshots", snapshots);
+        for (Rebuild rebuild : catalog.rebuilds())
+            findings.confirm("the rebuild of task " + rebuild.job(), _ -> checkRebuild(rebuild.job()));
         return new Report(
                 findings,
                 indices.size(),
@@ -163,6 +168,16 @@ final class BucketCheck {
                 looks.put("deleted shard " + shard, _ -> bucket.require(Keys.owner(shard), Owner::decode));
         }
         return looks;
+    }
+
+    /** Its order and record are stored before it enters the catalog, and no node can go on with it without them. */
+    private void checkRebuild(long job) {
+        Rebuild rebuild =
+                bucket.require(Keys.CATALOG, CatalogObject::decode).catalog().rebuild(job);
+        if (rebuild == null || !rebuild.isUnderWay()) return;
+        for (String key : List.of(Keys.JOB_ORDERS + job, Keys.JOB_RECORDS + job)) findings.referenced.add(key);
+        var _ = bucket.require(Keys.JOB_ORDERS + job, JobPart::decode);
+        var _ = bucket.require(Keys.JOB_RECORDS + job, Envelope.JOB::unwrap);
     }
 
     /** One that is missing is stored again, or has gone with its snapshot. */

@@ -3,6 +3,7 @@ package io.sluice.search.template;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.mustachejava.Mustache;
 import com.github.mustachejava.MustacheException;
+import io.sluice.catalog.StoredScripts;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import java.io.StringReader;
@@ -14,7 +15,7 @@ public final class SearchTemplate {
     public static final String LANGUAGE = "mustache";
 
     /** The kind of a stored one's attachment, which holds its {@code source} as the JSON that was sent. */
-    public static final String KIND = "search_template";
+    public static final String KIND = StoredScripts.TEMPLATE_KIND;
 
     private static final int MAX_CHARACTERS = 65_535;
 

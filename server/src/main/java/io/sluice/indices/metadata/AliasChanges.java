@@ -202,7 +202,6 @@ public record AliasChanges(List<Action> actions, boolean ofNewIndex) {
                     .flatMap(action -> ((Remove) action).patterns().stream())
                     .toList());
         }
-        checkWriteIndices(catalog);
         return unchanged ? before : catalog;
     }
 
@@ -275,21 +274,6 @@ public record AliasChanges(List<Action> actions, boolean ofNewIndex) {
             else selected |= pattern.equals("_all") || Wildcards.matches(pattern, alias);
         }
         return selected;
-    }
-
-    private void checkWriteIndices(Catalog catalog) {
-        for (String alias : aliasNames().toList()) {
-            List<String> writeIndices = catalog.byAlias(alias).stream()
-                    .filter(index ->
-                            index.aliases().path(alias).path("is_write_index").asBoolean())
-                    .map(IndexMetadata::name)
-                    .limit(2)
-                    .toList();
-            if (writeIndices.size() > 1) {
-                throw SluiceException.illegalArgument(
-                        "alias [" + alias + "] has more than one write index [" + String.join(",", writeIndices) + "]");
-            }
-        }
     }
 
     private static SluiceException missing(List<String> aliases) {

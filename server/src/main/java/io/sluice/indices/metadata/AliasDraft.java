@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogRoom;
+import io.sluice.catalog.CatalogRules;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexExpression;
@@ -24,9 +25,6 @@ import java.util.function.UnaryOperator;
  * once however many actions name it, and the work is bounded.
  */
 final class AliasDraft {
-    /** Every node keeps them all, and the catalog's object is written whole. */
-    private static final int MAX_ALIASES = 250_000;
-
     /** A few seconds of comparing names with patterns. */
     private static final long MAX_COMPARISONS = 50_000_000;
 
@@ -69,7 +67,7 @@ final class AliasDraft {
 
     void add(IndexMetadata index, List<String> aliases, ObjectNode options) {
         added += aliases.size();
-        if (added > MAX_ALIASES) throw tooMany();
+        if (added > CatalogRules.MAX_ALIASES) throw CatalogRules.tooManyAliases();
         // They share their options only here. Each is compared, weighed and stored whole, and each index compiles its
         // filter.
         addedBytes += aliases.size() * CatalogRoom.bytesOfAliases(options);
@@ -90,13 +88,11 @@ final class AliasDraft {
                 .sorted()
                 .map(name -> Objects.requireNonNull(base.indices().get(name)))
                 .toList();
-        Catalog next = CatalogEditor.changeEach(base, indices, index -> {
+        return CatalogEditor.changeEach(base, indices, index -> {
             checkFilters(index);
             ObjectNode aliases = aliasesOf(index);
             return aliases.equals(index.aliases()) ? index : guard.apply(index).withAliases(aliases);
         });
-        if (next.aliasCount() > Math.max(MAX_ALIASES, baseAliases)) throw tooMany();
-        return next;
     }
 
     private void checkFilters(IndexMetadata index) {
@@ -117,10 +113,5 @@ final class AliasDraft {
             throw SluiceException.illegalArgument("the actions would compare over " + MAX_COMPARISONS
                     + " names. Use fewer patterns, or send the actions in several requests");
         }
-    }
-
-    private static SluiceException tooMany() {
-        return SluiceException.illegalArgument(
-                "a cluster can have " + MAX_ALIASES + " aliases, counting one for each index that it is on");
     }
 }

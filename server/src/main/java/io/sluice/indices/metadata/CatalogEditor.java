@@ -2,6 +2,7 @@ package io.sluice.indices.metadata;
 
 import io.sluice.catalog.AlreadyExistsException;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogRules;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.IndexMetadata;
@@ -109,6 +110,10 @@ public final class CatalogEditor {
                 .thenCompose(stored -> retire(removed, timeout)
                         .thenCombine(
                                 acknowledgment(new Stored(stored, change.indices()), timeout), Boolean::logicalAnd));
+    }
+
+    public CatalogRules rules() {
+        return catalogs.rules();
     }
 
     /** Runs the check that comes before a job. It may block, since "already exists" holds only once no earlier change can land. */

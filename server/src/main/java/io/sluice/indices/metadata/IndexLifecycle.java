@@ -37,12 +37,6 @@ import java.util.function.UnaryOperator;
 
 /** Creates indices, on request or on a first write, and waits until they can be used. */
 public final class IndexLifecycle implements IndexCreator {
-    private static final int MAX_SHARDS_PER_NODE = 1_000;
-
-    /** A large heap allows more. One node in four writes them all, at about 120 KB each, which is then three fifths of its heap. */
-    private static final long MAX_SHARDS_PER_FOUR_NODES =
-            Math.min(10_000, Runtime.getRuntime().maxMemory() / (200 << 10));
-
     private static final int MAX_AUTO_CREATIONS = 64;
 
     private final SecureRandom random = new SecureRandom();
@@ -139,16 +133,20 @@ public final class IndexLifecycle implements IndexCreator {
         return Schema.of(index.settings(), index.mappings());
     }
 
-    /** The catalog with a new index and its aliases, or a 400 if a name is taken or there is no room. */
+    /** The catalog with a new index and its aliases, or a 400 if a name is taken. */
     public Catalog add(Catalog catalog, IndexMetadata index, AliasChanges aliases) {
         Names.checkNewIndex(catalog, index.name());
-        checkRoom(catalog, index);
         Catalog next = aliases.apply(catalog.with(index));
         boolean beginsAlone =
                 catalog.indices().isEmpty() && cluster.layout().nodes().size() == 1;
         return beginsAlone && Formats.atLevel(Formats.TAGGED_LEVEL)
                 ? next.with(next.extensions().withAlone(true))
                 : next;
+    }
+
+    /** Throws now what a change that is to be stored later would get. */
+    public void requireStorable(Catalog before, Catalog after) {
+        editor.rules().check(before, after);
     }
 
     @Override
@@ -233,21 +231,5 @@ public final class IndexLifecycle implements IndexCreator {
         if (asked.matches("\\d{1,9}") && Integer.parseInt(asked) <= copies) return Integer.parseInt(asked);
         throw SluiceException.illegalArgument("invalid wait_for_active_shards[" + asked
                 + "]: expected all, or a number up to the shard copies [" + copies + "]");
-    }
-
-    private void checkRoom(Catalog catalog, IndexMetadata index) {
-        long nodes = Math.max(1, cluster.layout().nodes().size());
-        long members = cluster.layout().nodes().values().stream()
-                .filter(node -> !node.searchOnly())
-                .count();
-        long limit = Math.max(MAX_SHARDS_PER_NODE * nodes, MAX_SHARDS_PER_FOUR_NODES * (members / 4));
-        long open = catalog.shardCount();
-        if (open + index.shards() > limit) {
-            throw new SluiceException(
-                    400,
-                    "validation_exception",
-                    "this action would add [" + index.shards() + "] shards, but this cluster currently has [" + open
-                            + "]/[" + limit + "] maximum shards open");
-        }
     }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.SnapshotTimetable;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
@@ -13,7 +14,6 @@ import io.sluice.json.TimeValues;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.Edition;
-import io.sluice.snapshot.Snapshots;
 import io.sluice.source.Wildcards;
 import java.util.List;
 import java.util.Map;
@@ -163,10 +163,11 @@ public record IndexSettings(SortedMap<String, JsonNode> values) {
             rest.set(Edition.SETTING, index.settings().get(Edition.SETTING));
 
         SnapshotTimetable timetable = SnapshotTimetable.of(rest);
-        if (timetable.kept() >= Snapshots.MAX_SNAPSHOTS && !timetable.equals(SnapshotTimetable.of(index.settings())))
+        if (timetable.kept() >= RetentionHolds.MAX_SNAPSHOTS
+                && !timetable.equals(SnapshotTimetable.of(index.settings())))
             throw SluiceException.illegalArgument(
                     "[index.snapshot.interval] and [index.snapshot.retention] would keep more than the "
-                            + Snapshots.MAX_SNAPSHOTS + " snapshots that a bucket holds");
+                            + RetentionHolds.MAX_SNAPSHOTS + " snapshots that a bucket holds");
 
         boolean newAnalysis = !rest.path("analysis").equals(index.settings().path("analysis"));
         Schema schema = newAnalysis

@@ -2,7 +2,6 @@ package io.sluice.indices.metadata;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
-import io.sluice.catalog.SynonymSets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A change to the catalog that notes the indices to which it forbids some writes. It compares the catalogs, so no kind of change
- * can leave one out. For that reason it also refuses an index that names a missing set of synonyms.
+ * can leave one out.
  */
 public final class Narrowing implements UnaryOperator<Catalog> {
     private final UnaryOperator<Catalog> change;
@@ -40,7 +39,6 @@ public final class Narrowing implements UnaryOperator<Catalog> {
         repeated.apply(before).forEach(index -> found.put(index.uuid(), index));
         for (IndexMetadata now : after.indicesNotIn(before)) {
             IndexMetadata was = before.byUuid(now.uuid());
-            SynonymSets.requireNewlyNamed(was, now, after);
             if (was != null && takesLess(was, now)) found.put(now.uuid(), now);
             now.aliases().forEachEntry((alias, options) -> {
                 if (was != null && options.equals(was.aliases().get(alias))) return;

@@ -5,7 +5,6 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogExtensions;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.ChangeTerms;
-import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.SynonymSets;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
@@ -118,16 +117,9 @@ public final class SynonymChanges {
                 "the synonyms set [" + name + "] was changed meanwhile. Send this again");
     }
 
-    /** It throws a 404 if there is no such set, and a 400 if an index names it. */
+    /** It throws a 404 if there is no such set. */
     public static Catalog withoutSet(Catalog catalog, String name) {
         Attachment set = SynonymSets.require(name, catalog);
-        List<String> users = SynonymSets.usersOf(name, catalog).stream()
-                .map(IndexMetadata::name)
-                .limit(10)
-                .toList();
-        if (!users.isEmpty())
-            throw SluiceException.illegalArgument(
-                    "synonyms set [" + name + "] cannot be deleted, since it is used by indices such as " + users);
         return catalog.with(withoutDrafts(catalog, name).detaching(set::equals));
     }
 

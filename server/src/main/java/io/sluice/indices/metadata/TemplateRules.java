@@ -97,11 +97,6 @@ public final class TemplateRules {
         if (keys.isEmpty() && !pattern.equals("*"))
             throw new SluiceException(
                     404, "index_template_missing_exception", "index_template [" + pattern + "] missing");
-        List<Template> users = usersOf(keys, before);
-        if (!users.isEmpty())
-            throw SluiceException.illegalArgument("component templates [" + pattern
-                    + "] cannot be removed as they are still in use by index templates "
-                    + users.stream().map(Template::name).toList());
         StoredTemplates after = before;
         for (TemplateName key : keys) after = after.without(key);
         return after;

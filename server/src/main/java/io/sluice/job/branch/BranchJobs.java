@@ -153,11 +153,11 @@ public final class BranchJobs {
     }
 
     private void check(Plan plan, JobRequest request) {
-        editor.checkAhead(
-                request.terms(),
-                plan.catalog(),
-                latest -> Effects.requireAllowed(
-                        request.rights(), latest, kind.check(plan.order(), plan.source(), latest)));
+        editor.checkAhead(request.terms(), plan.catalog(), latest -> {
+            Catalog made = kind.check(plan.order(), plan.source(), latest);
+            Effects.requireAllowed(request.rights(), latest, made);
+            editor.rules().check(latest, made);
+        });
     }
 
     private Running rewind(Plan plan, long instantMillis, JobRequest request) {
@@ -212,7 +212,7 @@ public final class BranchJobs {
     /** A recent rewind to the same instant that is making the target, or has made it. */
     private JobRecord.@Nullable Label repeatedBy(BranchOrder order, JobRequest request) {
         try {
-            return jobs.startedWithin(REPEATS_WITHIN).stream()
+            return jobs.recent(REPEATS_WITHIN).stream()
                     .filter(job -> carriesOut(job, order) && keepFromBeingDropped(job, order, request))
                     .map(JobRecord::label)
                     .findFirst()

@@ -238,13 +238,14 @@ record MatchIndices(QueryOrder order, List<MatchSource> sources, Map<String, Str
     }
 
     private boolean mayHaveReplaced(MatchSource source, IndexMetadata index, Set<String> own, Catalog catalog) {
+        IndexMetadata present = catalog.byUuid(uuidOf(source));
         if (Lineage.of(index).equals(Lineage.NONE)) {
-            IndexMetadata present = catalog.byUuid(uuidOf(source));
             return present == null ? FirstSeqNo.of(index) > 0 : FirstSeqNo.of(index) > FirstSeqNo.of(present);
         }
+        if (present != null && Lineage.isOfAnotherLine(index, present)) return false;
         List<String> earlier = Lineage.forebears(index, catalog);
         if (earlier.isEmpty() || LastCopies.of(index).catalogVersion() < source.catalogVersion()) return false;
-        // A deleted index no longer tells what it was made from, unless the job itself has been there.
+        // A deleted index no longer tells which of its line it was made from, unless the job itself has been there.
         return earlier.contains(uuidOf(source))
                 || (catalog.byUuid(earlier.getLast()) == null
                         && earlier.stream().noneMatch(uuid -> own.contains(uuid) || heirs.containsKey(uuid)));

@@ -17,7 +17,6 @@ import io.sluice.job.Overtaking;
 import io.sluice.json.Json;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
-import io.sluice.snapshot.SnapshotSchedule;
 import io.sluice.write.message.FeedState;
 import io.sluice.write.rebuild.Feeds;
 import io.sluice.write.rebuild.RebuildIndices;
@@ -114,25 +113,12 @@ final class RebuildJob {
             Failures.await(means.catalog().refresh());
             return;
         }
-        if (!run.fence().settle().job(run.id()).hasSettled(order.target())) edit(overtaking.around(this::withTarget));
+        if (!run.fence().settle().job(run.id()).hasSettled(order.target()))
+            edit(overtaking.around(catalog -> order.begin(catalog, run.id(), lifecycle)));
         IndexMetadata source = means.catalog().current().byUuid(order.sourceUuid());
         progress =
                 new RebuildProgress(Collections.nCopies(source == null ? 1 : source.shards(), FeedState.START), false);
         run.save(progress.toSave(null));
-    }
-
-    private Catalog withTarget(Catalog catalog) {
-        Catalog begun = order.begin(catalog, run.id(), lifecycle);
-        RebuildIndices rebuildIndices = RebuildIndices.of(begun, run.id());
-        if (rebuildIndices != null && catalog.rebuild(run.id()) == null) requireRoomForSnapshots(begun, rebuildIndices);
-        return begun;
-    }
-
-    /** Throws a 400 if the bucket has no room for the target's scheduled snapshots, which begin at the switch beside the source's. */
-    static RebuildIndices requireRoomForSnapshots(Catalog catalog, RebuildIndices rebuildIndices) {
-        Rebuild underWay = rebuildIndices.rebuild();
-        var _ = SnapshotSchedule.requireRoom(catalog.with(underWay), catalog.with(underWay.at(Rebuild.Stage.SWITCHED)));
-        return rebuildIndices;
     }
 
     private void tend() {
@@ -203,7 +189,7 @@ final class RebuildJob {
                 means,
                 run.id(),
                 (catalog, now) -> {
-                    Catalog next = RebuildOrder.finish(catalog, requireRoomForSnapshots(catalog, now), false);
+                    Catalog next = RebuildOrder.finish(catalog, now, false);
                     Effects.requireAllowed(run.rightsIn(catalog), catalog, next);
                     return next;
                 },

@@ -255,8 +255,7 @@ public final class RebuildJobs {
                     Json.parse(rebuildIndices.rebuild().aliases().getBytes(StandardCharsets.UTF_8))
                             .forEachEntry((alias, _) -> IndexResolver.requireWithin(
                                     latest, alias, task.rightsIn(latest).aliases()));
-                    Catalog next = RebuildOrder.finish(
-                            latest, RebuildJob.requireRoomForSnapshots(latest, rebuildIndices), true);
+                    Catalog next = RebuildOrder.finish(latest, rebuildIndices, true);
                     author.review(latest, next);
                     return next;
                 },

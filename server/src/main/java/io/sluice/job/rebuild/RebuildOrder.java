@@ -23,8 +23,11 @@ import io.sluice.write.FirstSeqNo;
 import io.sluice.write.Lineage;
 import io.sluice.write.rebuild.RebuildIndices;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Function;
 
 /**
  * What a request to rebuild, split or shrink an index asks for, and what that does to the catalog.
@@ -85,7 +88,8 @@ public record RebuildOrder(
         Catalog next = lifecycle
                 .add(catalog, index, AliasChanges.forNewIndex(target, Json.object()))
                 .with(Rebuild.begun(job, sourceUuid, targetUuid, asked.aliases().toString()));
-        var _ = finish(next, Objects.requireNonNull(RebuildIndices.of(next, job)), kind == Kind.REBUILD);
+        lifecycle.requireStorable(
+                catalog, finish(next, Objects.requireNonNull(RebuildIndices.of(next, job)), kind == Kind.REBUILD));
         return next;
     }
 
@@ -115,21 +119,33 @@ public record RebuildOrder(
 
     private IndexMetadata defined(IndexMetadata from, Blueprint asked) {
         IndexSettings settings = PassedSettings.atTheStart(from, asked.settings());
-        long now = System.currentTimeMillis();
-        Edition inherited = Edition.of(from.settings());
-        if (!body.hasNonNull("mappings"))
-            return settings.newIndex(target, targetUuid, now, from.mappings(), inherited, Schema::ofInherited);
-        // An index has one edition, and what it takes from the source must mean what it did there.
-        boolean inheritsAnalysis = settings.values().keySet().stream()
-                .anyMatch(name -> name.startsWith("analysis.")
-                        && !asked.settings().values().containsKey(name));
-        return settings.newIndex(
+        boolean inheritsMappings = !body.hasNonNull("mappings");
+        Function<Edition, IndexMetadata> make = edition -> settings.newIndex(
                 target,
                 targetUuid,
-                now,
-                asked.mappings(),
-                inheritsAnalysis ? inherited : Edition.NEWEST,
-                Schema::ofNew);
+                System.currentTimeMillis(),
+                inheritsMappings ? from.mappings() : asked.mappings(),
+                edition,
+                inheritsMappings ? Schema::ofInherited : Schema::ofNew);
+        // An index has one edition, and what it takes from the source must mean what it did there.
+        List<String> binding = new ArrayList<>();
+        if (inheritsMappings && OldReadings.inMappings(from.mappings())) binding.add("mappings");
+        settings.values().forEach((name, value) -> {
+            if (name.startsWith("analysis.")
+                    && !asked.settings().values().containsKey(name)
+                    && OldReadings.inSetting(name, value)) binding.add("index." + name);
+        });
+        Edition inherited = Edition.of(from.settings());
+        if (binding.isEmpty() || inherited.includes(Edition.SINCE_0_4)) return make.apply(Edition.NEWEST);
+        try {
+            return make.apply(inherited);
+        } catch (SluiceException _) {
+            // Unless this throws too, only the edition is in the way.
+            var _ = make.apply(Edition.NEWEST);
+            throw SluiceException.illegalArgument("[" + target + "] would take " + binding + " from [" + source
+                    + "], which a release before 0.4.0 created and reads in its own way, and so cannot have newer types or analyzers."
+                    + " Give those in the rebuild's body too, and they are read as in a new index");
+        }
     }
 
     private void checkShards(int from, int to) {

@@ -7,6 +7,7 @@ import io.sluice.access.IndexPrivilege;
 import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.NewerQueries;
 import io.sluice.catalog.StoredScripts;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexExpression;
@@ -194,6 +195,10 @@ final class OrderParser {
                     "conflicts may only be \"proceed\" or \"abort\" but was [" + onConflict + "]");
         if (maxDocs < 1) throw SluiceException.illegalArgument("[max_docs] must be at least 1");
         if (batch < 1) throw SluiceException.illegalArgument("[scroll_size] must be at least 1");
+        // Any node may come to run the job.
+        if (query != null && !Formats.atLevel(Formats.TAGGED_LEVEL))
+            NewerQueries.on(indices.indices(catalog).stream().map(IndexMetadata::mappings))
+                    .requireLevel(query);
         return new QueryOrder(
                 verb,
                 indices,

@@ -213,4 +213,13 @@ final class SwitchesInARowTest {
         assertThatCode(() -> jobOnAPattern(Map.of()).requireNoTargetLeftBehind(catalog))
                 .doesNotThrowAnyException();
     }
+
+    @Test
+    void aJobGoesOnWhenAStrangerUnderItsPatternIsRebuiltAndDeleted() {
+        catalog = catalog.with(index("items-fr-1"));
+        rebuild("items-fr-1", "items-fr-2");
+        rebuild("items-fr-2", "items-fr-3");
+        catalog = catalog.without(catalog.byUuid("items-fr-1")).without(catalog.byUuid("items-fr-2"));
+        assertThat(jobOn("items-*", Map.of()).targetsIn(catalog)).hasSize(2);
+    }
 }

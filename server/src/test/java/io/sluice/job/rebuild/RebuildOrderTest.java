@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Test;
 final class RebuildOrderTest {
     private static final String ANALYSIS = "{'analysis':{'analyzer':{'own':{'tokenizer':'standard'}}}}";
 
+    private static final String SYNONYMS = "{'analysis':{'filter':{'own':{'type':'synonym','synonyms':['a, b']}}}}";
+
     /** Release 0.1.0 took this {@code copy_to}, and a new mapping may not have it. */
     private static final IndexMetadata OLD = new IndexMetadata(
             "old",
@@ -55,14 +57,35 @@ final class RebuildOrderTest {
         return PassedSettings.afterChange(before, before.with(source.withClosed(false)));
     }
 
+    private static Edition editionOfTarget(String settings, String mappings, String body) {
+        var source = new IndexMetadata("old", "u1", 0, 1, 0, 1000, json(settings), json(mappings), 1, Json.object());
+        return Edition.of(new RebuildOrder(RebuildOrder.Kind.REBUILD, "old", "u1", "new", "u2", json(body))
+                .successorOf(source, Blueprint.read(json(body)))
+                .settings());
+    }
+
     @Test
     void whatIsInheritedIsReadAsInTheSource() {
-        assertThat(Edition.of(target("{'settings':{'number_of_shards':2}}").settings()))
-                .isEqualTo(Edition.BEFORE_0_3);
-        assertThat(Edition.of(target("{'mappings':{}}").settings())).isEqualTo(Edition.BEFORE_0_3);
-        assertThat(Edition.of(
-                        target("{'mappings':{},'settings':" + ANALYSIS + "}").settings()))
-                .isEqualTo(Edition.NEWEST);
+        for (String analysis :
+                List.of(SYNONYMS, "{'analysis':{'filter':{'own':{'type':'pattern_replace','pattern':'\\\\Ga'}}}}")) {
+            assertThat(editionOfTarget(analysis, "{}", "{'settings':{'number_of_shards':2}}"))
+                    .isEqualTo(Edition.BEFORE_0_3);
+            assertThat(editionOfTarget(analysis, "{}", "{'mappings':{}}")).isEqualTo(Edition.BEFORE_0_3);
+            assertThat(editionOfTarget(analysis, "{}", "{'mappings':{},'settings':" + analysis + "}"))
+                    .isEqualTo(Edition.NEWEST);
+        }
+        String dates = "{'properties':{'day':{'type':'date','format':'yyyy-MM-DD'}}}";
+        assertThat(editionOfTarget("{}", dates, "{}")).isEqualTo(Edition.BEFORE_0_3);
+        assertThat(editionOfTarget("{}", dates, "{'mappings':" + dates + "}")).isEqualTo(Edition.NEWEST);
+    }
+
+    @Test
+    void anOldIndexGetsNewerTypesByARebuildOrIsToldWhatStandsInTheWay() {
+        String body = "{'mappings':{'properties':{'a':{'type':'search_as_you_type'}}}}";
+        assertThat(Edition.of(target("{}").settings())).isEqualTo(Edition.NEWEST);
+        assertThat(Edition.of(target(body).settings())).isEqualTo(Edition.NEWEST);
+        assertThatThrownBy(() -> editionOfTarget(SYNONYMS, "{}", body))
+                .hasMessageContainingAll("index.analysis.filter.own.synonyms", "in the rebuild's body");
     }
 
     @Test

@@ -28,7 +28,6 @@ import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.security.Role;
-import io.sluice.snapshot.SnapshotSchedule;
 import io.sluice.source.Wildcards;
 import io.sluice.write.primary.PassedMappings;
 import java.util.List;
@@ -263,10 +262,7 @@ public final class IndexEndpoints {
                 request,
                 new Narrowing(
                         catalog -> PassedSettings.afterChange(
-                                catalog,
-                                SnapshotSchedule.requireRoom(
-                                        catalog,
-                                        CatalogEditor.changeEach(catalog, expression.indices(catalog), change))),
+                                catalog, CatalogEditor.changeEach(catalog, expression.indices(catalog), change)),
                         catalog -> expression.indices(catalog).stream()
                                 .filter(index ->
                                         namesBlock && change.apply(index).writeRefusal() != null)

@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -168,22 +169,39 @@ public final class SynonymEndpoints {
     }
 
     private CompletableFuture<RestResponse> changeRuleOnce(RestRequest request, @Nullable Rule next) {
+        return resolver.latest()
+                .thenCompose(seen -> CompletableFuture.completedFuture(seen)
+                        .thenApply(catalog -> SynonymSets.require(nameIn(request), catalog))
+                        .thenCompose(old -> changeRuleIn(old, request, next))
+                        .exceptionallyCompose(failure -> Errors.explain(failure).status() == 404
+                                ? confirmAbsence(Errors.explain(failure), seen, request)
+                                : CompletableFuture.failedFuture(failure)));
+    }
+
+    private CompletableFuture<RestResponse> changeRuleIn(Attachment old, RestRequest request, @Nullable Rule next) {
+        return request.memory()
+                .during(attempt -> editable(old, attempt).thenCompose(rules -> {
+                    int place = placeOf(request, rules, next == null);
+                    if (next == null) rules.remove(place);
+                    else if (place < 0) rules.add(next);
+                    else rules.set(place, next);
+                    return store(request, rules, catalog -> {
+                                if (SynonymSets.require(old.name(), catalog).tag() != old.tag())
+                                    throw SynonymChanges.changedMeanwhile(old.name());
+                            })
+                            .thenApply(acknowledged ->
+                                    result(next == null ? "deleted" : place < 0 ? "created" : "updated", acknowledged));
+                }));
+    }
+
+    /** A change that was given up may yet land, so "not found" holds only once it has been said by a change of the catalog. */
+    private CompletableFuture<RestResponse> confirmAbsence(SluiceException absence, Catalog seen, RestRequest request) {
         String name = nameIn(request);
-        return resolver.latest().thenCompose(seen -> {
-            Attachment old = SynonymSets.require(name, seen);
-            return request.memory()
-                    .during(attempt -> editable(old, attempt).thenCompose(rules -> {
-                        int place = placeOf(request, rules, next == null);
-                        if (next == null) rules.remove(place);
-                        else if (place < 0) rules.add(next);
-                        else rules.set(place, next);
-                        return store(request, rules, catalog -> {
-                                    if (SynonymSets.require(name, catalog).tag() != old.tag())
-                                        throw SynonymChanges.changedMeanwhile(name);
-                                })
-                                .thenApply(acknowledged -> result(
-                                        next == null ? "deleted" : place < 0 ? "created" : "updated", acknowledged));
-                    }));
+        return ChangeRequests.edit(editor, request, catalog -> {
+            boolean isSame = Objects.equals(
+                    catalog.extensions().attachment(SynonymSets.KIND, name),
+                    seen.extensions().attachment(SynonymSets.KIND, name));
+            throw isSame ? absence : SynonymChanges.changedMeanwhile(name);
         });
     }
 
