@@ -23,7 +23,8 @@ When no time is left, the primary reads one byte of the object. If that fails, t
 |---|---|
 | Clear a request's failures when any byte arrives | One key that always fails would hide behind the others' success, which health exists to show |
 | Clear them by the request's own bytes | It has none while it waits its turn, which is most of the time |
-| **By its transfer's bytes, or by others' while it waits behind them** | Chosen |
+| By its transfer's bytes, or by others' while it waits behind them | An upload shows no bytes until a part ends, which on a slow link is longer than `_forcemerge` waits |
+| **That for a stall, and 3 s without a new failure for any other** | Chosen |
 | Wait a minute for every replica that is away | It was our first plan. But the read-back of a merge with no live replica would then begin only after that minute, for each merge |
 | Stop the clock while the primary's own requests fail | It misses a store that fails only reads of segments. The one-byte read asks exactly that |
 | No last resort, since waiting is cheap | A replica in a crash loop shows progress at each start, as it checks its files |

@@ -6,7 +6,7 @@
 
 **Cause.** A request's run of failures ended only with the request. A large transfer's stripes or parts share two streams, so in a hiccup each fails three times, and then waits its turn with that record.
 
-**Fix.** `FailureStreak.isPresent`: a bulk request whose last failure is 3 s old is in no trouble if its own transfer has moved bytes since, or if it waits behind others that have. A try that is under way counts only if the last one stalled, since an upload tells of its bytes only at its end. A request that keeps failing has a recent failure, so others' success cannot hide it. A replica's own bytes always count as progress, and so does warming the segment.
+**Fix.** `FailureStreak.isPresent`: a bulk request's failures count for 3 s after the last, since one that is still being refused fails again at once. If the last try stalled, they count until its own transfer moves bytes, or those that it waits behind do. We first went by bytes alone. But an upload tells of its bytes only at a part's end, so health still blamed the store for 10 s. A replica's own bytes always count as progress, and so does warming the segment.
 
 **Cost.** One small object for each job of store requests.
 

@@ -129,14 +129,14 @@ public final class FailureStreak implements AutoCloseable {
     }
 
     /**
-     * Whether it tells of the store as that is now. A bulk request's next try may wait for minutes, and take as long. It is in no
-     * trouble while its own transfer moves bytes, or while it waits behind others that do. An upload tells of its bytes only at its
-     * end, so a try that is under way counts against the store only if the last one stalled.
+     * Whether it tells of the store as that is now. A bulk request's next try may wait for minutes, and take as long, while one that is
+     * still being refused fails again at once. Only a stall takes long to recur, so that counts until its own transfer moves bytes, or
+     * those that it waits behind do.
      */
     boolean isPresent(long nowMillis) {
         if (retry == Retry.NONE || nowMillis - lastMillis < RECENT_MILLIS) return true;
-        if (transfer.moved() != transferMovedThen) return false;
-        return retry == Retry.SENT ? lastWasSlow : health.moved(priority) == priorityMovedThen;
+        if (!lastWasSlow || transfer.moved() != transferMovedThen) return false;
+        return retry == Retry.SENT || health.moved(priority) == priorityMovedThen;
     }
 
     int failures() {

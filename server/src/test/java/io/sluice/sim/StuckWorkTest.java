@@ -128,18 +128,35 @@ final class StuckWorkTest {
     /** An upload tells of its bytes only at its end. */
     @Test
     void aSlowUploadAfterAHiccupIsNoFailure() {
-        primary.storeFaults().unwritable = "large"::equals;
+        primary.storeFaults().unwritable = key -> key.startsWith("large");
         var store = primary.run().context.bucket();
-        var _ = primary.fibers()
-                .run(() ->
-                        store.requests(Priority.MERGE, () -> true).putWhole("large", BlobStore.Body.of(new byte[100])));
+        // The third waits for a stream.
+        for (String key : List.of("large", "larger", "largest"))
+            primary.fibers()
+                    .start(() -> store.requests(Priority.LARGE_MERGE, () -> true)
+                            .putWhole(key, BlobStore.Body.of(new byte[100])));
+
         world.runFor(5_000);
         assertThat(store.health().lastingTroubles()).isNotEmpty();
         primary.storeFaults().unwritable = _ -> false;
-        primary.storeFaults().trickled = "large"::equals;
+        primary.storeFaults().trickled = key -> key.startsWith("large");
         world.runFor(6_000);
         assertThat(bucket.objects()).doesNotContainKey("large");
         assertThat(store.health().lastingTroubles()).isEmpty();
+    }
+
+    @Test
+    void aTransferThatStallsIsATroubleBetweenItsFailuresToo() {
+        var store = spare.run().context.bucket();
+        spare.storeFaults().cutOffUntil = Long.MAX_VALUE;
+        spare.fibers()
+                .start(() -> store.requests(Priority.LARGE_MERGE, () -> true)
+                        .putWhole("large", BlobStore.Body.of(new byte[100])));
+        world.runFor(30_000);
+        for (int second = 0; second < 20; second++) {
+            world.runFor(1_000);
+            assertThat(store.health().isFailing("large")).isTrue();
+        }
     }
 
     @Test
