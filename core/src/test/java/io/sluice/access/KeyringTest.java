@@ -129,10 +129,23 @@ final class KeyringTest {
 
     @Test
     void aKeyThatIsMadeUnderAClockThatHasSteppedAheadEndsNoOther() {
-        ApiKey storefront = order(READER, 7 * DAY).carryOut(KeySecret.random(random), "admin", ADMIN, Keyring.EMPTY, 1);
+        ApiKey storefront = new KeyOrder("k", roles(READER), "{}", 7 * DAY, 0)
+                .carryOut(KeySecret.random(random), "admin", ADMIN, Keyring.EMPTY, 1);
         Keyring keys = Keyring.EMPTY.with(storefront, true, 1, _ -> false);
         assertThat(keys.with(large("admin", 30 * DAY), true, 2, _ -> false).keys())
                 .contains(storefront);
+    }
+
+    /** A known issue: all the readings of such a process agree. */
+    @Test
+    void aClockThatIsAheadFromTheStartDropsValidKeys() {
+        ApiKey storefront = new KeyOrder("k", roles(READER), "{}", 7 * DAY, 0)
+                .carryOut(KeySecret.random(random), "admin", ADMIN, Keyring.EMPTY, 1);
+        Keyring keys = Keyring.EMPTY.with(storefront, true, 1, _ -> false);
+        assertThat(keys.with(large("admin", 30 * DAY), true, 30 * DAY, _ -> false)
+                        .keys())
+                .as("an expected failure. If it is fixed, require the key and take it off the known issues")
+                .doesNotContain(storefront);
     }
 
     @Test

@@ -103,6 +103,24 @@ final class ScheduleSimulationTest implements SimBucket.Observer {
         assertThat(snapshotsAfter(0)).isOne();
     }
 
+    /** A known issue: no running controller ever sees the clock put right, so nothing says that the stamp is too old. */
+    @Test
+    void aSnapshotThatIsTakenAndLeftUnderASlowClockExpiresEarly() {
+        rig = new BackupRig(0, directory);
+        rig.bucket.observe(this);
+        recreate();
+        rig.restartAfter(() -> {
+            rig.node.restart();
+            rig.node.fibers().jumpWallClock(-8 * DAY);
+        });
+        rig.world.runFor(4 * INTERVAL_MILLIS);
+        changeBetweenSnapshots(catalog -> catalog.without(catalog.byUuid(uuid)));
+        rig.world.runFor(200_000);
+        assertThat(snapshotsAfter(0))
+                .as("an expected failure. If it is fixed, require one and take it off the known issues")
+                .isZero();
+    }
+
     @Test
     void aDeletedIndexKeepsItsLastRetentionAndItsLastSnapshotForAWeek() {
         rig = new BackupRig(0, directory);

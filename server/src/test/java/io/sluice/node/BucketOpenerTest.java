@@ -2,6 +2,7 @@ package io.sluice.node;
 
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.blob.BlobException;
@@ -122,5 +123,19 @@ final class BucketOpenerTest {
         assertThatThrownBy(this::open).hasMessageContaining("Put the last one back");
         store.remove(Keys.CATALOG_MARK);
         open();
+    }
+
+    /** A known issue: the start should be refused, but every node has died before the change was noted. */
+    @Test
+    void anOlderCatalogPassesIfTheLastChangeLeftNoMark() throws Exception {
+        Fibers fibers = new ThreadFibers();
+        Bucket bucket = new Bucket(fibers, _ -> store, Bucket.PART_BYTES);
+        BucketCatalog catalogs =
+                fibers.supply(() -> new BucketCatalog(fibers, bucket)).join();
+        byte[] older = store.bytes(Keys.CATALOG);
+        fibers.run(() -> catalogs.update(catalog -> catalog.withUnwanted(List.of(new ShardId("gone", 0)))))
+                .join();
+        store.set(Keys.CATALOG, older);
+        assertThatCode(this::open).as("an expected failure").doesNotThrowAnyException();
     }
 }

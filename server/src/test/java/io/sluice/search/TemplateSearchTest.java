@@ -87,4 +87,12 @@ final class TemplateSearchTest {
                 .containsExactly("1");
         assertThat(answer.get("failures").fieldNames()).toIterable().containsExactly("bad");
     }
+
+    @Test
+    void hitsAreRatedThoughTheirSearchAsksForNoIds() {
+        JsonNode answer = rig.node("client").request("rank_eval", "", """
+                {'metric': {'precision': {'k': 1}}, 'requests': [{'id': 'q', 'request': {'sort': 'price', 'stored_fields': '_none_'},
+                  'ratings': [{'_index': 'items', '_id': '0', 'rating': 1}]}]}""");
+        assertThat(answer.get("metric_score").asDouble()).isOne();
+    }
 }

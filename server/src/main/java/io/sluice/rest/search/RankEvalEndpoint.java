@@ -126,6 +126,8 @@ record RankEvalEndpoint(Searches searches) {
             if (search.hasNonNull(option) && !search.get(option).asText().equals("false"))
                 throw SluiceException.illegalArgument("a rated request may not have [" + option + "]");
         }
+        // Hits are rated by their ids, which [stored_fields] can take away.
+        search.remove("stored_fields");
         search.put("size", metric.k()).put("track_total_hits", false);
         return shown.isEmpty() ? search.put("_source", false) : search.putPOJO("_source", shown);
     }
