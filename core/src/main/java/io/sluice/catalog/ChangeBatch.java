@@ -66,7 +66,8 @@ final class ChangeBatch {
                 Catalog asked = change.function.apply(catalog);
                 // Before any other rule, whose refusal might name an index that the author may not know of.
                 change.terms.author().review(catalog, asked);
-                Catalog next = Following.noteOwnChanges(catalog, Region.guard(catalog, asked));
+                Catalog guarded = change.terms.mirrors() ? withFollowersAliasesOf(asked, catalog) : catalog;
+                Catalog next = Following.noteOwnChanges(catalog, Region.guard(guarded, asked));
                 rules.check(catalog, next);
                 requireNewVersions(catalog, next);
                 long growth = growth(catalog, next, ChangeBatch::heapBytes);
@@ -79,6 +80,16 @@ final class ChangeBatch {
             }
         }
         return catalog;
+    }
+
+    /** They also depend on which names are free here, so the mirror may change them with nothing new from the leader. */
+    private static Catalog withFollowersAliasesOf(Catalog asked, Catalog catalog) {
+        List<IndexMetadata> followers = new ArrayList<>();
+        for (IndexMetadata index : asked.indicesNotIn(catalog)) {
+            IndexMetadata was = catalog.byUuid(index.uuid());
+            if (was != null && was.isImported()) followers.add(was.withAliases(index.aliases()));
+        }
+        return catalog.withAll(followers);
     }
 
     /** Whether the last run's result must be written even if it is no change. */

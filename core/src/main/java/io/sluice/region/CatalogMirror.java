@@ -208,7 +208,7 @@ final class CatalogMirror {
 
     private void store(Catalog own, CatalogObject theirs, Order order, ChangeTerms terms) {
         try (MemoryClaim copies = room.open()) {
-            store(own, theirs, order, terms, copies);
+            store(own, theirs, order, terms.mirroring(), copies);
         }
     }
 
@@ -262,10 +262,14 @@ final class CatalogMirror {
     private void addAlone(IndexMetadata index, MirroredIndices indices) {
         Catalog own = catalogs.current();
         try {
-            fibers.await(catalogs.update(catalog -> {
-                requireAsPlanned(own, catalog);
-                return MirroredIndices.hasRoomFor(catalog, index.name()) ? indices.apply(catalog.with(index)) : catalog;
-            }));
+            fibers.await(catalogs.update(
+                    catalog -> {
+                        requireAsPlanned(own, catalog);
+                        return MirroredIndices.hasRoomFor(catalog, index.name())
+                                ? indices.apply(catalog.with(index))
+                                : catalog;
+                    },
+                    ChangeTerms.NONE.mirroring()));
         } catch (SluiceException e) {
             if (e.status() >= 500) throw e;
             putAside(index.requireRegion().peer().uuid(), "[" + index.name() + "] cannot be followed: " + e.reason());
