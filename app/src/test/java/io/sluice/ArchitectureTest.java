@@ -169,6 +169,24 @@ final class ArchitectureTest {
         assertThat(usersOf(List.of("CatalogRules.check"), "catalog")).contains("ChangeBatch", "ForeignCatalog");
     }
 
+    /** Anything else gets an attachment through a lease, which is claimed before it is read. */
+    @Test
+    void onlyCountedReadersTakeAttachmentsFromTheBucket() {
+        assertThat(usersOf(
+                        List.of("CatalogService.attachment", "Attachment.contentOf", "Attachment.readWhole"),
+                        "catalog", "indices", "job", "mapping", "region", "rest", "search", "snapshot", "write"))
+                .containsOnly("CatalogService", "CatalogMirror", "SnapshotContent");
+    }
+
+    /** It cannot be refused, so it is for what exists already, and never for what a request asks to have made. */
+    @Test
+    void fewClassesForceMemoryOnTheLedger() {
+        assertThat(usersOf(
+                        List.of("MemoryClaim.force", "Account.force"),
+                        "indices", "mapping", "query", "rest", "script", "search", "snapshot"))
+                .isSubsetOf("Shared", "FieldsInUse", "Exchange", "FairShares");
+    }
+
     private static List<String> usersOf(List<String> members, String... topPackages) {
         return CLASSES.stream()
                 .filter(origin -> List.of(topPackages).contains(topPackage(origin)))
