@@ -174,7 +174,15 @@ final class ArchitectureTest {
     void onlyCountedReadersTakeAttachmentsFromTheBucket() {
         assertThat(usersOf(
                         List.of("CatalogService.attachment", "Attachment.contentOf", "Attachment.readWhole"),
-                        "catalog", "indices", "job", "mapping", "region", "rest", "search", "snapshot", "write"))
+                        "catalog",
+                        "indices",
+                        "job",
+                        "mapping",
+                        "region",
+                        "rest",
+                        "search",
+                        "snapshot",
+                        "write"))
                 .containsOnly("CatalogService", "CatalogMirror", "SnapshotContent");
     }
 
@@ -183,7 +191,13 @@ final class ArchitectureTest {
     void fewClassesForceMemoryOnTheLedger() {
         assertThat(usersOf(
                         List.of("MemoryClaim.force", "Account.force"),
-                        "indices", "mapping", "query", "rest", "script", "search", "snapshot"))
+                        "indices",
+                        "mapping",
+                        "query",
+                        "rest",
+                        "script",
+                        "search",
+                        "snapshot"))
                 .isSubsetOf("Shared", "FieldsInUse", "Exchange", "FairShares");
     }
 

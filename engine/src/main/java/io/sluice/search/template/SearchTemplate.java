@@ -26,7 +26,12 @@ public final class SearchTemplate {
     private static final Pattern SECTION_OF_ANY_DELIMITER = Pattern.compile("[#^$<?]");
     private static final int BYTES_FOR_A_CHARACTER = 32;
 
-    private final int length;
+    /** The library makes several objects of each tag and each line, and keeps the text between them as strings and as arrays. */
+    private static final int BYTES_FOR_A_PIECE = 256;
+
+    private static final int BYTES_FOR_PLAIN_TEXT = 6;
+
+    private final long heapBytes;
     private final Mustache compiled;
 
     /** A mistake in it is a 400. */
@@ -36,7 +41,7 @@ public final class SearchTemplate {
         Pattern section = source.contains("{{=") ? SECTION_OF_ANY_DELIMITER : SECTION;
         if (section.matcher(source).results().count() > MAX_SECTIONS)
             throw SluiceException.illegalArgument("a search template may have " + MAX_SECTIONS + " sections");
-        this.length = source.length();
+        this.heapBytes = heapBytesOf(source);
         try {
             this.compiled = Tags.FACTORY.compile(new StringReader(source), "template");
         } catch (MustacheException | IndexOutOfBoundsException e) {
@@ -59,11 +64,20 @@ public final class SearchTemplate {
     }
 
     public long heapBytes() {
-        return heapBytesOf(length);
+        return heapBytes;
     }
 
-    /** What a source of that length takes once it is compiled. */
-    public static long heapBytesOf(int characters) {
+    /** What it will take once it is compiled. */
+    public static long heapBytesOf(String source) {
+        long most = mostBytesOf(source.length());
+        if (source.contains("{{=")) return most;
+        long pieces = 2 + source.chars().filter(letter -> letter == '\n').count();
+        for (int at = source.indexOf("{{"); at >= 0; at = source.indexOf("{{", at + 2)) pieces++;
+        return Math.min(most, BYTES_FOR_A_PIECE * pieces + (long) BYTES_FOR_PLAIN_TEXT * source.length());
+    }
+
+    /** The same for any source of that length. */
+    public static long mostBytesOf(int characters) {
         return (long) BYTES_FOR_A_CHARACTER * (Math.min(characters, MAX_CHARACTERS) + 16);
     }
 

@@ -23,6 +23,13 @@ final class SearchTemplateTest {
         return new String(new SearchTemplate(source).render(tree, new RenderingWork()), StandardCharsets.UTF_8);
     }
 
+    @Test
+    void itWeighsByItsTagsAndLines() {
+        assertThat(SearchTemplate.heapBytesOf("x".repeat(60_000) + "{{a}}")).isBetween(120_000L, 400_000L);
+        for (String dense : List.of("{{a}}x".repeat(10_000), "x\n".repeat(30_000), "{{=( )=}}" + "(a)x".repeat(15_000)))
+            assertThat(SearchTemplate.heapBytesOf(dense)).isGreaterThan(1_800_000);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {"n":{{n}}{{^n}}10{{/n}}}                       | {}                          | {"n":10}

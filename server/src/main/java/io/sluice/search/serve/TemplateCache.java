@@ -22,7 +22,7 @@ public final class TemplateCache {
                 catalog,
                 memory.requests(),
                 new Form<>(
-                        bytes -> SearchTemplate.heapBytesOf(bytes.length),
+                        bytes -> SearchTemplate.mostBytesOf(bytes.length),
                         bytes -> new SearchTemplate(SearchTemplate.sourceOf(Json.parse(bytes))),
                         SearchTemplate::heapBytes),
                 memory.cache("templates", memory.heapBytes() / 128, (_, template) -> template.heapBytes()));
@@ -30,7 +30,7 @@ public final class TemplateCache {
 
     /** The holder pays for it, since the cache may drop it first. */
     public SearchTemplate compile(String source, MemoryClaim holder) {
-        holder.add(SearchTemplate.heapBytesOf(source.length()));
+        holder.add(SearchTemplate.heapBytesOf(source));
         return inline.get(source, SearchTemplate::new);
     }
 

@@ -111,7 +111,7 @@ public final class ScriptEndpoints {
         script.finish();
         return CompletableFuture.supplyAsync(() -> {
                     String text = SearchTemplate.sourceOf(source);
-                    request.memory().add(SearchTemplate.heapBytesOf(text.length()));
+                    request.memory().add(SearchTemplate.heapBytesOf(text));
                     var _ = new SearchTemplate(text);
                     return Attachment.of(SearchTemplate.KIND, id, Json.toBytes(source));
                 })
