@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `RegionsIT.aFollowerGetsAnAliasOnceItsNameIsFree`.
+**Test.** `CatalogRulesTest.onlyTheMirrorGivesAFollowerAnAliasWithNothingNewFromItsLeader`.

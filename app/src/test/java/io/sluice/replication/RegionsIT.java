@@ -74,24 +74,6 @@ final class RegionsIT {
     }
 
     @Test
-    void aFollowerGetsAnAliasOnceItsNameIsFree() {
-        WEST.call("PUT", "/taken", "").ok();
-        EAST.call("PUT", "/named", "{\"settings\": {\"number_of_replicas\": 0}, \"aliases\": {\"taken\": {}}}")
-                .ok();
-        WEST.call("PUT", BASE + "named/_start", FOLLOW.replace("items-1", "named"))
-                .ok();
-        eventually(() -> WEST.get("/named/_count").ok());
-        EAST.call("PUT", "/named/_alias/latest", "").ok();
-        eventually(() -> WEST.get("/latest/_count").ok());
-
-        WEST.call("DELETE", "/taken", "").ok();
-
-        eventually(() -> WEST.get("/taken/_count").ok());
-        WEST.call("DELETE", "/named", "").ok();
-        EAST.call("DELETE", "/named", "").ok();
-    }
-
-    @Test
     void whatAForcedPromotionLeavesBehindIsExportedAndTheLeadPassesBack(@TempDir Path folder) throws IOException {
         EAST.call("PUT", "/items-1", "{\"settings\": {\"number_of_shards\": 2, \"number_of_replicas\": 0}}")
                 .ok();

@@ -230,4 +230,17 @@ final class CatalogRulesTest {
         Catalog rebuilding = rebuildingIntoADamagedTarget(index("next", "{}", "{}", "{'preview':{}}"));
         assertThatThrownBy(() -> Rebuild.cancelled(rebuilding, 7)).hasMessageContaining("a bit has flipped");
     }
+
+    @Test
+    void onlyTheMirrorGivesAFollowerAnAliasWithNothingNewFromItsLeader() {
+        IndexMetadata plain = index("items", "{}", "{}", "{}");
+        IndexMetadata follower = plain.with(Region.following(Region.Peer.of(EMPTY, plain, 0)));
+        Catalog before = EMPTY.with(follower);
+        Catalog after = before.with(follower.withAliases(json("{'shop':{}}")));
+        assertThat(refusal(before, after)).contains("Send this to the leader");
+
+        ChangeBatch batch = new ChangeBatch();
+        var _ = batch.add(_ -> after, ChangeTerms.NONE.mirroring());
+        assertThat(batch.applyTo(before, RULES)).isEqualTo(after);
+    }
 }
