@@ -5,6 +5,7 @@ import io.sluice.query.clause.FilterClause;
 import io.sluice.query.clause.FurtherReading;
 import io.sluice.query.clause.Spellings;
 import io.sluice.query.limit.OpenClauses;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.query.score.FunctionScoreQuery;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -87,6 +88,7 @@ final class ClaimingWeight extends FilterWeight {
 
     @Override
     public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext segment) throws IOException {
+        RequestWork.checkIn();
         long before = THREADS.getCurrentThreadAllocatedBytes();
         ScorerSupplier supplier = in.scorerSupplier(segment);
         if (supplier == null) return null;
@@ -105,7 +107,7 @@ final class ClaimingWeight extends FilterWeight {
         TwoPhaseIterator confirmation = scorer.twoPhaseIterator();
         DocIdSetIterator candidates = confirmation == null ? scorer.iterator() : confirmation.approximation();
         for (int seen = 0; candidates.nextDoc() != DocIdSetIterator.NO_MORE_DOCS; seen++) {
-            if (seen % DOCS_BETWEEN_CHECKS == 0) open.listener().accept(0);
+            if (seen % DOCS_BETWEEN_CHECKS == 0) RequestWork.checkIn();
             if (confirmation == null || confirmation.matches()) matches.set(candidates.docID());
         }
         return ConstantScoreScorerSupplier.fromIterator(
@@ -142,6 +144,7 @@ final class ClaimingWeight extends FilterWeight {
         }
 
         private <T> T claimed(IOSupplier<T> opening) throws IOException {
+            RequestWork.checkIn();
             long before = THREADS.getCurrentThreadAllocatedBytes();
             T scorer = opening.get();
             long allocated = THREADS.getCurrentThreadAllocatedBytes() - before;

@@ -1,6 +1,7 @@
 package io.sluice.query;
 
 import io.sluice.mapping.field.GeoPoint;
+import io.sluice.query.limit.RequestWork;
 import java.io.IOException;
 import java.util.Objects;
 import org.apache.lucene.geo.GeoEncodingUtils;
@@ -194,6 +195,7 @@ public final class DistanceQuery extends Query {
                 return Relation.CELL_OUTSIDE_QUERY;
             if (found == null)
                 return isInBox(low) && isInBox(high) ? Relation.CELL_INSIDE_QUERY : Relation.CELL_CROSSES_QUERY;
+            RequestWork.checkIn();
             return GeoUtils.relate(
                     GeoEncodingUtils.decodeLatitude(latitudeOf(low)),
                     GeoEncodingUtils.decodeLatitude(latitudeOf(high)),

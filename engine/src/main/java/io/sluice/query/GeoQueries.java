@@ -10,6 +10,7 @@ import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.mapping.field.MappedGeoShape;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.query.limit.RequestWork;
+import io.sluice.query.limit.StoppableArea;
 import io.sluice.query.shape.Grid;
 import io.sluice.query.shape.ShapeQuery;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import org.apache.lucene.document.LatLonPoint;
 import org.apache.lucene.document.ShapeField.QueryRelation;
 import org.apache.lucene.geo.Circle;
 import org.apache.lucene.geo.LatLonGeometry;
+import org.apache.lucene.geo.Line;
 import org.apache.lucene.geo.Polygon;
 import org.apache.lucene.geo.Rectangle;
 import org.apache.lucene.search.BooleanClause;
@@ -133,8 +135,17 @@ record GeoQueries(QueryScope scope) {
     }
 
     private static Query ofPlaces(String name, QueryRelation relation, List<LatLonGeometry> parts) {
-        return LatLonPoint.newGeometryQuery(
-                name, relation, parts.stream().map(Grid::rounded).toArray(LatLonGeometry[]::new));
+        List<LatLonGeometry> rounded = parts.stream().map(Grid::rounded).toList();
+        return isLeftToLucene(relation, rounded)
+                ? LatLonPoint.newGeometryQuery(name, relation, rounded.toArray(LatLonGeometry[]::new))
+                : LatLonPoint.newGeometryQuery(name, relation, new StoppableArea(rounded));
+    }
+
+    /** It has quicker queries for a box, a circle and for what contains points, and refuses what lies within a line. */
+    private static boolean isLeftToLucene(QueryRelation relation, List<LatLonGeometry> parts) {
+        return relation == QueryRelation.CONTAINS
+                || (relation == QueryRelation.WITHIN && parts.stream().anyMatch(Line.class::isInstance))
+                || (parts.size() == 1 && (parts.getFirst() instanceof Rectangle || parts.getFirst() instanceof Circle));
     }
 
     /** Only a query may have a circle. */

@@ -2,14 +2,20 @@ package io.sluice.query;
 
 import io.sluice.query.limit.OpenClauses;
 import io.sluice.query.limit.PhraseWatch;
+import io.sluice.query.limit.RequestWork;
+import io.sluice.query.limit.Strides;
 import io.sluice.query.limit.WatchedPositions;
 import java.io.IOException;
 import java.util.function.LongConsumer;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.BulkScorer;
+import org.apache.lucene.search.CollectionTerminatedException;
+import org.apache.lucene.search.Collector;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
@@ -17,15 +23,21 @@ import org.apache.lucene.search.QueryCache;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A searcher whose clauses claim their memory, and whose phrases can be stopped within one document. Lucene stops only between
- * documents. It starts with no cache.
+ * A searcher whose clauses claim their memory, and which can be stopped as it opens them, and within one document of a phrase.
+ * It starts with no cache.
  */
 public class StoppableSearcher extends IndexSearcher {
+    private static final int WEIGHTS_BETWEEN_CHECKS = 16;
+
     private final OpenClauses open;
+
+    /** Threads may lose each other's counts, which only paces the checks. */
+    private int weights;
 
     /** @param listener is told of further bytes, or of none, on any thread that searches, and throws to stop the work */
     public StoppableSearcher(IndexReader reader, LongConsumer listener) {
@@ -54,7 +66,51 @@ public class StoppableSearcher extends IndexSearcher {
 
     @Override
     public Weight createWeight(Query query, ScoreMode mode, float boost) throws IOException {
+        if (++weights % WEIGHTS_BETWEEN_CHECKS == 0) RequestWork.checkIn();
         return cached(ClaimingWeight.of(query, stoppableWeight(query, mode, boost), mode, open), mode);
+    }
+
+    /** For the weights that it has made so far. */
+    public Strides strides() {
+        return new Strides(weights);
+    }
+
+    /**
+     * Shows the collector a segment's matches, and checks in on the way.
+     *
+     * @param accepted null for all documents
+     */
+    public static void score(
+            Weight weight, LeafReaderContext segment, @Nullable Bits accepted, Collector collector, Strides strides)
+            throws IOException {
+        RequestWork.checkIn();
+        LeafCollector leaf;
+        try {
+            leaf = collector.getLeafCollector(segment);
+        } catch (CollectionTerminatedException _) {
+            // That is how a collector says that it wants no more of this segment.
+            return;
+        }
+        ScorerSupplier supplier = weight.scorerSupplier(segment);
+        if (supplier != null) {
+            supplier.setTopLevelScoringClause();
+            score(supplier.bulkScorer(), segment.reader().maxDoc(), accepted, leaf, strides);
+        }
+        leaf.finish();
+    }
+
+    private static void score(
+            BulkScorer scorer, int maxDoc, @Nullable Bits accepted, LeafCollector leaf, Strides strides)
+            throws IOException {
+        try {
+            for (int next = 0; next < maxDoc; ) {
+                int end = strides.begin(next, maxDoc);
+                next = scorer.score(leaf, accepted, next, end);
+                if (end < maxDoc) strides.end();
+            }
+        } catch (CollectionTerminatedException _) {
+            // It has had enough.
+        }
     }
 
     /** For a weight that was made elsewhere. */
@@ -65,7 +121,9 @@ public class StoppableSearcher extends IndexSearcher {
 
     private Weight stoppableWeight(Query query, ScoreMode mode, float boost) throws IOException {
         PhraseWatch watch = watchOf(query);
-        if (watch == null) return ExcludingLastWeight.of(query, query.createWeight(this, mode, boost));
+        if (watch == null)
+            return StoppablePointsWeight.of(
+                    query, ExcludingLastWeight.of(query, query.createWeight(this, mode, boost)));
         IndexSearcher watched = new IndexSearcher(WatchedPositions.of(getIndexReader(), watch));
         watched.setSimilarity(getSimilarity());
         // A weight remembers its terms' places in every segment that it has seen. Without scores, a new one reads

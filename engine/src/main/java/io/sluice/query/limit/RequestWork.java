@@ -8,8 +8,9 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a request of the memory and time that its queries take. Twenty characters can take megabytes, so the size of a request says
- * nothing about them. They are taken deep inside parsers, so the listener belongs to the calling thread.
+ * Tells a request of the memory and time that its work takes, and lets it pause or stop that work. Twenty characters can take megabytes or
+ * hours, so the size of a request says nothing about them. They are taken deep inside parsers and Lucene, so the listener belongs to the
+ * calling thread. Every job of the search threads has one, and so have the threads that help it.
  */
 public final class RequestWork {
     private static final ScopedValue<LongConsumer> LISTENER = ScopedValue.newInstance();
@@ -48,6 +49,6 @@ public final class RequestWork {
 
     /** For memory that stays taken until the request ends. */
     public static void claim(long bytes) {
-        if (LISTENER.isBound()) LISTENER.get().accept(bytes);
+        listener().accept(bytes);
     }
 }

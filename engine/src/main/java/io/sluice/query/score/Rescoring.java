@@ -1,5 +1,6 @@
 package io.sluice.query.score;
 
+import io.sluice.query.limit.RequestWork;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.IndexSearcher;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The functions of a {@link FunctionScoreQuery} in one shard. If they have a {@link ScoreBound}, a higher score from its query never gives a lower result. */
 public final class Rescoring {
+    /** With more, each document takes long enough for a check. */
+    private static final int MOST_FUNCTIONS_UNCHECKED = 16;
+
     /** Documents must be asked for in order. */
     public interface Cursor {
         float score(int doc, float queryScore) throws IOException;
@@ -48,6 +52,7 @@ public final class Rescoring {
 
     private float score(int doc, float queryScore, ScoreFunction.Values[] values, @Nullable MatchProbe[] applying)
             throws IOException {
+        if (values.length > MOST_FUNCTIONS_UNCHECKED) RequestWork.checkIn();
         double folded = 1;
         double weights = 0;
         boolean any = false;

@@ -7,6 +7,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.index.document.Families;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.aggregation.Aggregation.Binding;
 import io.sluice.search.aggregation.Aggregation.Reader;
 import io.sluice.search.aggregation.Aggregation.Tally;
@@ -293,6 +294,9 @@ public final class Aggregations {
 
     /** Puts one segment's documents into buckets. */
     public static final class Filler {
+        /** A document may fall into a thousand buckets. */
+        private static final int DOCS_BETWEEN_CHECKS = 256;
+
         private final Reader[] readers;
         private final int[] firstAlike;
 
@@ -306,18 +310,21 @@ public final class Aggregations {
             collectChildren(doc, bucket);
         }
 
-        public void collect(MatchBatch batch, TallyBucket bucket, Runnable checkCancelled) throws IOException {
+        public void collect(MatchBatch batch, TallyBucket bucket) throws IOException {
             bucket.count += batch.size();
             batch.forgetNumbers();
             for (int i = 0; i < readers.length; i++) {
-                checkCancelled.run();
+                RequestWork.checkIn();
                 if (readers[i] instanceof SingleBucket.Narrowing filter) {
                     if (firstAlike[i] == i) collectNarrowed(filter.narrow(batch), i, bucket);
                     continue;
                 }
                 if (readers[i].tookAll(batch, bucket.tallies[i])) continue;
                 int[] docs = batch.docs();
-                for (int at = 0; at < batch.size(); at++) readers[i].collect(docs[at], bucket.tallies[i]);
+                for (int at = 0; at < batch.size(); at++) {
+                    if (at % DOCS_BETWEEN_CHECKS == DOCS_BETWEEN_CHECKS - 1) RequestWork.checkIn();
+                    readers[i].collect(docs[at], bucket.tallies[i]);
+                }
             }
         }
 

@@ -5,6 +5,7 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
@@ -84,7 +85,6 @@ final class Composite implements Aggregation {
 
         private final @Nullable Object[] key = new Object[parts.size()];
         private final Aggregations.Filler filler;
-        private final Runnable checkCancelled;
 
         /** The ordinals of a first keyword that are known to be off the page of the first tally. Most documents have one. */
         private final BitSet offThePage = new BitSet();
@@ -107,7 +107,6 @@ final class Composite implements Aggregation {
             this.columns = columns;
             this.start = start;
             this.filler = filler;
-            this.checkCancelled = scope.checkCancelled();
             this.codes = new CompositeCodes(parts, columns, scope, segment);
             for (Column column : columns) {
                 cursors.add(column.open(segment));
@@ -179,7 +178,7 @@ final class Composite implements Aggregation {
         private void combine(int part, int doc, FirstKeys page) throws IOException {
             List<@Nullable Object> keys = values.get(part);
             for (int i = 0; i < keys.size(); i++) {
-                if (++steps % STEPS_PER_CHECK == 0) checkCancelled.run();
+                if (++steps % STEPS_PER_CHECK == 0) RequestWork.checkIn();
                 key[part] = keys.get(i);
                 if (isOff(page, part + 1)) continue;
                 if (part + 1 < key.length) {

@@ -1,5 +1,6 @@
 package io.sluice.search.aggregation;
 
+import io.sluice.query.limit.RequestWork;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -101,8 +102,7 @@ final class FileCounts implements Postponed {
         }
         BytesRefBuilder term = new BytesRefBuilder();
         for (int seen = 0; !cursors.isEmpty(); seen++) {
-            if (seen % STEPS_BETWEEN_CHECKS == 0)
-                segments.getFirst().scope.checkCancelled().run();
+            if (seen % STEPS_BETWEEN_CHECKS == 0) RequestWork.checkIn();
             term.copyBytes(cursors.element().term);
             long count = 0;
             while (!cursors.isEmpty() && cursors.element().term.bytesEquals(term.get())) {
@@ -151,7 +151,7 @@ final class FileCounts implements Postponed {
         Aggregations.Filler filler = children.open(segment);
         DocIdSetIterator each = new BitSetIterator(docs, 0);
         for (int seen = 0; each.nextDoc() != DocIdSetIterator.NO_MORE_DOCS; seen++) {
-            if (seen % STEPS_BETWEEN_CHECKS == 0) scope.checkCancelled().run();
+            if (seen % STEPS_BETWEEN_CHECKS == 0) RequestWork.checkIn();
             for (int left = ordinals.advance(each.docID()); left > 0; left--) {
                 TallyBucket bucket = byOrdinal.get(ordinals.next());
                 if (bucket != null) filler.collectChildren(each.docID(), bucket);

@@ -3,6 +3,7 @@ package io.sluice.search.aggregation;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.column.MatchBatch;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -89,7 +90,7 @@ final class Filters implements Aggregation {
                 public boolean tookAll(MatchBatch batch, Tally tally) throws IOException {
                     if (!children.isEmpty() || keys.size() > members.length) return false;
                     for (int i = 0; i < members.length; i++) {
-                        scope.checkCancelled().run();
+                        RequestWork.checkIn();
                         MatchBatch kept = batch.copy();
                         members[i].keep(kept);
                         ((FixedBuckets) tally).bucket(i).count += kept.size();

@@ -75,8 +75,7 @@ final class Nested extends LevelBucket {
             for (int from = 0; from < batch.size(); ) {
                 from = ofBatches.find(batch.docs(), from, batch.size());
                 found.borrow(ofBatches.docs(), ofBatches.size());
-                if (found.size() > 0)
-                    filler(0).collect(found, ((FixedBuckets) tally).bucket(0), scope.checkCancelled());
+                if (found.size() > 0) filler(0).collect(found, ((FixedBuckets) tally).bucket(0));
             }
             return true;
         }

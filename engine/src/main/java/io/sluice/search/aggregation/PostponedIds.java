@@ -1,5 +1,6 @@
 package io.sluice.search.aggregation;
 
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.column.TermIds;
@@ -17,7 +18,6 @@ final class PostponedIds implements Postponed {
     private final @Nullable String missing;
     private final Aggregations.Bound children;
     private final LeafReaderContext segment;
-    private final Runnable checkCancelled;
     private final FixedBitSet docs;
 
     PostponedIds(
@@ -31,7 +31,6 @@ final class PostponedIds implements Postponed {
         this.missing = missing;
         this.children = children;
         this.segment = segment;
-        this.checkCancelled = scope.checkCancelled();
         this.docs = new FixedBitSet(segment.reader().maxDoc());
     }
 
@@ -51,7 +50,7 @@ final class PostponedIds implements Postponed {
         Aggregations.Filler filler = children.open(segment);
         MatchBatch batch = MatchBatch.ofThisThread();
         for (int from = 0; from < docs.length(); ) {
-            checkCancelled.run();
+            RequestWork.checkIn();
             from = batch.takeFrom(docs, from);
             packed.column().forEach(batch, (doc, id) -> {
                 TallyBucket bucket = byId.get(id);

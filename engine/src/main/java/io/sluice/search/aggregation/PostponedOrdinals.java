@@ -1,5 +1,6 @@
 package io.sluice.search.aggregation;
 
+import io.sluice.query.limit.RequestWork;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,6 @@ final class PostponedOrdinals implements Postponed {
     private final Aggregations.Bound children;
     private final LeafReaderContext segment;
     private final @Nullable TallyBucket[] byOrdinal;
-    private final Runnable checkCancelled;
     private final FixedBitSet docs;
 
     PostponedOrdinals(
@@ -33,7 +33,6 @@ final class PostponedOrdinals implements Postponed {
         this.children = children;
         this.segment = segment;
         this.byOrdinal = byOrdinal;
-        this.checkCancelled = scope.checkCancelled();
         this.docs = new FixedBitSet(segment.reader().maxDoc());
     }
 
@@ -51,7 +50,7 @@ final class PostponedOrdinals implements Postponed {
         Aggregations.Filler filler = children.open(segment);
         DocIdSetIterator each = new BitSetIterator(docs, 0);
         for (int seen = 0; each.nextDoc() != DocIdSetIterator.NO_MORE_DOCS; seen++) {
-            if (seen % DOCS_PER_CHECK == 0) checkCancelled.run();
+            if (seen % DOCS_PER_CHECK == 0) RequestWork.checkIn();
             for (int left = ordinals.advance(each.docID()); left > 0; left--) {
                 TallyBucket bucket = byOrdinal[ordinals.next()];
                 if (bucket != null) filler.collectChildren(each.docID(), bucket);

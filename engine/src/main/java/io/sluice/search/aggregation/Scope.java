@@ -22,7 +22,6 @@ import org.apache.lucene.search.Query;
  * @param candidates at most how many documents of a segment they will be shown
  * @param queries compiles a filter for this shard's index
  * @param onFilter hears what each filter means there
- * @param checkCancelled throws if the search is to stop
  * @param level the path of the nested objects that are counted, or empty for whole documents
  */
 public record Scope(
@@ -36,7 +35,6 @@ public record Scope(
         LongSupplier nowMillis,
         SegmentTerms terms,
         Workspace workspace,
-        Runnable checkCancelled,
         Function<SearchRequest, HitPicker> pickers,
         String level) {
     public IndexSearcher searcher() {
@@ -71,7 +69,6 @@ public record Scope(
                 nowMillis,
                 terms,
                 workspace,
-                checkCancelled,
                 pickers,
                 inner);
     }
@@ -94,18 +91,6 @@ public record Scope(
 
     private Scope with(Conditions other, long fewer, Consumer<Condition> filters, LongSupplier clock) {
         return new Scope(
-                indexName,
-                schema,
-                query,
-                other,
-                fewer,
-                queries,
-                filters,
-                clock,
-                terms,
-                workspace,
-                checkCancelled,
-                pickers,
-                level);
+                indexName, schema, query, other, fewer, queries, filters, clock, terms, workspace, pickers, level);
     }
 }

@@ -62,7 +62,7 @@ final class ScriptedValues {
         }
         LongConsumer request = RequestWork.listener();
         this.listener = bytes -> {
-            scope.checkCancelled().run();
+            RequestWork.checkIn();
             request.accept(bytes);
         };
     }

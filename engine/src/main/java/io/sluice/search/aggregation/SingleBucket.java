@@ -82,7 +82,7 @@ final class SingleBucket implements Aggregation {
 
     Binding bind(Scope scope, Selection selection) throws IOException {
         Aggregations.Bound bound = children.bind(scope);
-        return segment -> new Narrowing(selection, bound, segment, scope.checkCancelled());
+        return segment -> new Narrowing(selection, bound, segment);
     }
 
     /** It opens nothing before it is needed, since a sibling may narrow the batches for it, and often no document is left. */
@@ -90,16 +90,13 @@ final class SingleBucket implements Aggregation {
         private final Selection selection;
         private final Aggregations.Bound children;
         private final LeafReaderContext segment;
-        private final Runnable checkCancelled;
         private Selection.@Nullable Members members;
         private Aggregations.@Nullable Filler filler;
 
-        private Narrowing(
-                Selection selection, Aggregations.Bound children, LeafReaderContext segment, Runnable checkCancelled) {
+        private Narrowing(Selection selection, Aggregations.Bound children, LeafReaderContext segment) {
             this.selection = selection;
             this.children = children;
             this.segment = segment;
-            this.checkCancelled = checkCancelled;
         }
 
         private Selection.Members members() throws IOException {
@@ -125,7 +122,7 @@ final class SingleBucket implements Aggregation {
         }
 
         void take(MatchBatch narrowed, Tally tally) throws IOException {
-            if (narrowed.size() > 0) filler().collect(narrowed, ((FixedBuckets) tally).bucket(0), checkCancelled);
+            if (narrowed.size() > 0) filler().collect(narrowed, ((FixedBuckets) tally).bucket(0));
         }
     }
 

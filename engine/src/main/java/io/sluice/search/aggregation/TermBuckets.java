@@ -1,5 +1,6 @@
 package io.sluice.search.aggregation;
 
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.column.TermIds;
@@ -101,6 +102,7 @@ class TermBuckets {
      * @param lowerKeyWins whether nothing else decides between equal counts
      */
     final long settle(int size, boolean lowerKeyWins) {
+        RequestWork.checkIn();
         Restored common = corrected();
         if (common == null) return settleFiles(size, lowerKeyWins) + settleIds(size, lowerKeyWins);
         restored = null;
@@ -157,6 +159,7 @@ class TermBuckets {
                 topCounts.add(count);
             });
             for (int from = 0; from < topIds.size(); from += USUAL_TOP) {
+                RequestWork.checkIn();
                 String[] terms =
                         counted.dictionary().terms(topIds.buffer, from, Math.min(topIds.size(), from + USUAL_TOP));
                 for (int i = 0; i < terms.length; i++) count(counted, terms[i], topCounts.get(from + i));

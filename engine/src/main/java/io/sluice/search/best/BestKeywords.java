@@ -2,6 +2,7 @@ package io.sluice.search.best;
 
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.plan.StrategyAbandoned;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -32,7 +33,6 @@ public final class BestKeywords {
     private final boolean tiesByDoc;
     private final int wanted;
     private final WalkBudget budget;
-    private final Runnable checkCancelled;
     private final Comparator<BytesRef> order;
 
     /** The terms of the page so far, with the last on top. */
@@ -40,12 +40,11 @@ public final class BestKeywords {
 
     private final List<Contender> contenders = new ArrayList<>();
 
-    private BestKeywords(Sort sort, int wanted, WalkBudget budget, Runnable checkCancelled) {
+    private BestKeywords(Sort sort, int wanted, WalkBudget budget) {
         this.by = sort.getSort()[0];
         this.tiesByDoc = sort.getSort().length == 1;
         this.wanted = wanted;
         this.budget = budget;
-        this.checkCancelled = checkCancelled;
         this.order = by.getReverse() ? Comparator.reverseOrder() : Comparator.naturalOrder();
         this.page = new PriorityQueue<>(order.reversed());
     }
@@ -55,9 +54,8 @@ public final class BestKeywords {
     }
 
     /** As {@link BestValues#find}. */
-    public static int[] find(Sort sort, List<CompetingShard> shards, int wanted, Runnable checkCancelled)
-            throws IOException {
-        return new BestKeywords(sort, wanted, WalkBudget.forPageOf(wanted, shards), checkCancelled).in(shards);
+    public static int[] find(Sort sort, List<CompetingShard> shards, int wanted) throws IOException {
+        return new BestKeywords(sort, wanted, WalkBudget.forPageOf(wanted, shards)).in(shards);
     }
 
     private int[] in(List<CompetingShard> shards) throws IOException {
@@ -124,7 +122,7 @@ public final class BestKeywords {
         }
 
         private void check() throws IOException {
-            checkCancelled.run();
+            RequestWork.checkIn();
             int checks = pending.size();
             int[] docs = pending.sorted();
             pending.retain(docs, shard.accessFilter().keep(segment, docs, checks));

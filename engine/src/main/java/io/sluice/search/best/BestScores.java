@@ -33,13 +33,11 @@ public final class BestScores {
 
     final PostingsBatch postingsBatch = new PostingsBatch();
     final Intersection intersection = new Intersection();
-    final Runnable checkCancelled;
     private final HitQueue hitQueue;
     private boolean keeping = true;
 
-    private BestScores(int wanted, Runnable checkCancelled) {
+    private BestScores(int wanted) {
         this.hitQueue = new HitQueue(wanted);
-        this.checkCancelled = checkCancelled;
     }
 
     /**
@@ -47,10 +45,9 @@ public final class BestScores {
      *
      * @throws StrategyAbandoned if Lucene would do as well
      */
-    public static ScoreDoc[] find(
-            Query query, List<CompetingShard> shards, int wanted, TopHitsCache kept, Runnable checkCancelled)
+    public static ScoreDoc[] find(Query query, List<CompetingShard> shards, int wanted, TopHitsCache kept)
             throws IOException {
-        BestScores best = new BestScores(wanted, checkCancelled);
+        BestScores best = new BestScores(wanted);
         List<ShardScoreState> scoreStates = new ArrayList<>();
         List<ScoreSearch> searches = new ArrayList<>();
         for (CompetingShard shard : shards) {

@@ -12,16 +12,14 @@ import org.apache.lucene.index.LeafReaderContext;
  */
 public final class BestValues {
     final ValueOrder order;
-    final Runnable checkCancelled;
     private final HitQueue hitQueue;
     private final List<HitQueue.Place> contenders = new ArrayList<>();
     private final WalkBudget budget;
 
-    private BestValues(ValueOrder order, int wanted, WalkBudget budget, Runnable checkCancelled) {
+    private BestValues(ValueOrder order, int wanted, WalkBudget budget) {
         this.order = order;
         this.hitQueue = new HitQueue(wanted);
         this.budget = budget;
-        this.checkCancelled = checkCancelled;
     }
 
     /**
@@ -29,9 +27,8 @@ public final class BestValues {
      *
      * @throws StrategyAbandoned if a scan is needed, or would be quicker
      */
-    public static int[] find(ValueOrder order, List<CompetingShard> shards, int wanted, Runnable checkCancelled)
-            throws IOException {
-        BestValues best = new BestValues(order, wanted, WalkBudget.forPageOf(wanted, shards), checkCancelled);
+    public static int[] find(ValueOrder order, List<CompetingShard> shards, int wanted) throws IOException {
+        BestValues best = new BestValues(order, wanted, WalkBudget.forPageOf(wanted, shards));
         List<ValueWalk> walks = new ArrayList<>();
         for (CompetingShard shard : shards) {
             for (LeafReaderContext segment : shard.segments()) walks.add(new ValueWalk(best, shard, segment));

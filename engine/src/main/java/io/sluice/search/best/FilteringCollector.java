@@ -1,5 +1,6 @@
 package io.sluice.search.best;
 
+import io.sluice.query.limit.RequestWork;
 import io.sluice.query.score.Rescoring;
 import io.sluice.search.match.Matcher;
 import java.io.IOException;
@@ -35,7 +36,7 @@ final class FilteringCollector implements ShardWord.Finds {
 
     @Override
     public void beat() {
-        best.checkCancelled.run();
+        RequestWork.checkIn();
     }
 
     /** The score may be too low, if another pass finds the document too. */

@@ -1,5 +1,6 @@
 package io.sluice.search.best;
 
+import io.sluice.query.limit.RequestWork;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -32,8 +33,7 @@ final class Intersection {
     }
 
     /** In ascending order. */
-    void forEach(List<DocIdSetIterator> postings, int maxDoc, Runnable checkCancelled, Action action)
-            throws IOException {
+    void forEach(List<DocIdSetIterator> postings, int maxDoc, Action action) throws IOException {
         DocIdSetIterator[] lists = postings.toArray(DocIdSetIterator[]::new);
         Arrays.sort(lists, Comparator.comparingLong(DocIdSetIterator::cost));
         int read = 1;
@@ -43,7 +43,7 @@ final class Intersection {
         if (lead.cost() < LEAST_POSTINGS_FOR_WINDOWS) read = 1;
         boolean dense = read > 1 && lead.cost() * DOCS_A_POSTING_OF_A_DENSE_LIST > maxDoc;
         for (int from = lead.nextDoc(); from != DocIdSetIterator.NO_MORE_DOCS; from = lead.docID()) {
-            checkCancelled.run();
+            RequestWork.checkIn();
             int upTo = (int) Math.min(maxDoc, (long) from + WINDOW_DOCS);
             long[] words = read == 1 ? null : common(lists, dense ? 0 : 1, read, from, upTo);
             if (dense && words != null) {

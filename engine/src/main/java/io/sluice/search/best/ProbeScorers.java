@@ -1,5 +1,6 @@
 package io.sluice.search.best;
 
+import io.sluice.query.limit.RequestWork;
 import io.sluice.query.score.FunctionScoreQuery;
 import io.sluice.search.match.Conditions;
 import io.sluice.search.plan.Technique;
@@ -41,10 +42,10 @@ public final class ProbeScorers {
     }
 
     /** The documents are ascending, and numbered as in their shard. One that does not match gets NaN. */
-    public static float[] score(Query query, Conditions shard, int[] docs, Runnable checkCancelled) throws IOException {
+    public static float[] score(Query query, Conditions shard, int[] docs) throws IOException {
         ListScorer scorer = of(query, shard);
         float[] scores = new float[docs.length];
-        inBatches(shard, docs, checkCancelled, segment -> {
+        inBatches(shard, docs, segment -> {
             ListScorer.Cursor cursor = scorer.open(segment);
             return (batch, size, place) -> {
                 float[] found = cursor.score(batch, size);
@@ -55,8 +56,7 @@ public final class ProbeScorers {
     }
 
     /** Gives each segment its part of a shard's ascending documents, by their numbers there. */
-    static void inBatches(
-            Conditions shard, int[] docs, Runnable checkCancelled, IOFunction<LeafReaderContext, Batches> opening)
+    static void inBatches(Conditions shard, int[] docs, IOFunction<LeafReaderContext, Batches> opening)
             throws IOException {
         List<LeafReaderContext> segments = shard.searcher().getLeafContexts();
         int[] batch = new int[Math.min(docs.length, DOCS_AT_ONCE)];
@@ -65,7 +65,7 @@ public final class ProbeScorers {
             int end = segment.docBase + segment.reader().maxDoc();
             Batches own = opening.apply(segment);
             while (next < docs.length && docs[next] < end) {
-                checkCancelled.run();
+                RequestWork.checkIn();
                 int size = 0;
                 for (; size < batch.length && next + size < docs.length && docs[next + size] < end; size++)
                     batch[size] = docs[next + size] - segment.docBase;

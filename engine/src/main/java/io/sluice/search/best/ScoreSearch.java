@@ -157,8 +157,7 @@ final class ScoreSearch {
         for (ShardWord word : wanted) lists.add(word.docs(collector.segment));
         if (narrow) lists.add(shard.accessFilter().narrowestIn(collector.segment));
         BatchScorer next = batchScorer();
-        best.intersection.forEach(
-                lists, collector.segment.reader().maxDoc(), best.checkCancelled, doc -> next.add(doc, collector));
+        best.intersection.forEach(lists, collector.segment.reader().maxDoc(), doc -> next.add(doc, collector));
         next.finish(collector);
     }
 

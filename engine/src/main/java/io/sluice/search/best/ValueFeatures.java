@@ -58,7 +58,7 @@ public final class ValueFeatures {
     public void read(Conditions shard, int[] docs) throws IOException {
         var inputs =
                 new BatchInputs(columns.values().stream().map(Column::register).toList(), shard);
-        ProbeScorers.inBatches(shard, docs, () -> listener.accept(0), segment -> {
+        ProbeScorers.inBatches(shard, docs, segment -> {
             BatchInputs.Reader reader = inputs.open(segment, docs.length);
             return (batch, size, _) -> {
                 reader.read(batch, size);

@@ -3,6 +3,7 @@ package io.sluice.search.best;
 import io.sluice.index.amendment.AmendedValues;
 import io.sluice.index.amendment.OrderedValues;
 import io.sluice.index.reader.LiveSegment;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.plan.StrategyAbandoned;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
@@ -129,7 +130,7 @@ final class ValueWalk implements IntersectVisitor {
     }
 
     private void check() throws IOException {
-        best.checkCancelled.run();
+        RequestWork.checkIn();
         int checks = pending.size();
         int[] docs = pending.sorted();
         pending.retain(docs, accessFilter.keep(segment, docs, checks));

@@ -1,5 +1,6 @@
 package io.sluice.search.count;
 
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.Thresholds;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,9 @@ public final class ParallelTasks {
     private final Phaser running = new Phaser(1);
 
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+
+    /** The caller's, which its helpers report to as well. */
+    private final LongConsumer listener = RequestWork.listener();
 
     private ParallelTasks(List<Chore> chores) {
         this.waiting = new LinkedBlockingQueue<>(chores);
@@ -76,7 +81,10 @@ public final class ParallelTasks {
         try {
             Chore chore = waiting.poll();
             if (chore == null) return false;
-            chore.run(MatchBatch.ofThisThread());
+            RequestWork.reportingTo(listener, () -> {
+                chore.run(MatchBatch.ofThisThread());
+                return chore;
+            });
         } catch (IOException | RuntimeException | Error e) {
             failure.compareAndSet(null, e);
             waiting.clear();

@@ -57,7 +57,7 @@ final class ShardCount {
     }
 
     void count(LeafReaderContext segment, int from, int to, TallyBucket bucket, MatchBatch batch) throws IOException {
-        Scan scan = new Scan(condition, segment, from, to, scope.checkCancelled());
+        Scan scan = new Scan(condition, segment, from, to);
         if (aggregations.isEmpty()) {
             bucket.addDocuments(scan.count(Long.MAX_VALUE, batch));
             return;
@@ -65,7 +65,7 @@ final class ShardCount {
         // Most of a shard's small segments hold no match, and opening their values would be the main cost.
         if (!scan.next(batch)) return;
         Aggregations.Filler filler = bound.open(segment);
-        do filler.collect(batch, bucket, scope.checkCancelled());
+        do filler.collect(batch, bucket);
         while (scan.next(batch));
     }
 
@@ -79,6 +79,6 @@ final class ShardCount {
         Aggregations.Bound there = segments().contains(segment)
                 ? bound
                 : aggregations.bind(scope.with(scope.conditions().on(segment.reader()), batch.size()), global);
-        there.open(segment).collect(batch, bucket, scope.checkCancelled());
+        there.open(segment).collect(batch, bucket);
     }
 }

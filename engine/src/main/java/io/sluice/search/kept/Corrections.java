@@ -5,6 +5,7 @@ import io.sluice.index.reader.Changes;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.index.reader.Mark;
 import io.sluice.index.reader.Position;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.column.Thresholds;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
@@ -83,7 +84,7 @@ public final class Corrections {
         }
 
         private Docs matching(int[] some, int size, LeafReaderContext segment, Condition condition) throws IOException {
-            question.checkCancelled.run();
+            RequestWork.checkIn();
             Condition rest =
                     FixedPart.beyond(condition, question.shards.get(shard()).condition());
             int count = size == 0 ? 0 : rest.open(segment, size).keep(some, size);
@@ -158,7 +159,7 @@ public final class Corrections {
         ShardSegment segment = covered.get(place);
         Condition fixed = FixedPart.of(question.shards.get(segment.shard()).condition());
         if (fixed.rulesOut(segment.context())) return;
-        question.checkCancelled.run();
+        RequestWork.checkIn();
         int[] docs = some.docs();
         int possible = fixed.open(segment.context(), docs.length).keep(docs, docs.length);
         Families families = segment.view().position().families();

@@ -97,12 +97,8 @@ public final class PackedDocs {
                         place < bySegment.length
                                 && corrections.covered.get(place).shard() == lists.size();
                         place++) known[corrections.covered.get(place).context().ord] = bySegment[place];
-                MatchList list = MatchList.of(
-                        shard.condition(),
-                        shard.segments(),
-                        MOST_LISTED,
-                        segment -> known[segment.ord],
-                        corrections.question.checkCancelled);
+                MatchList list =
+                        MatchList.of(shard.condition(), shard.segments(), MOST_LISTED, segment -> known[segment.ord]);
                 if (list == null) return null;
                 lists.add(list);
             }

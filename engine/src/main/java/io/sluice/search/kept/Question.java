@@ -53,7 +53,6 @@ public final class Question {
     /** About how many a search goes through, in the large segments. */
     private final long postings;
 
-    final Runnable checkCancelled;
     private final KeptAnswers answers;
     private final Signature signature;
     private final List<ShardSegment> large;
@@ -63,24 +62,17 @@ public final class Question {
     private @Nullable Coverage coverage;
 
     private Question(
-            KeptAnswers answers,
-            List<Shard> shards,
-            Signature signature,
-            List<ShardSegment> large,
-            long postings,
-            Runnable checkCancelled) {
+            KeptAnswers answers, List<Shard> shards, Signature signature, List<ShardSegment> large, long postings) {
         this.answers = answers;
         this.shards = shards;
         this.signature = signature;
         this.large = large;
         this.postings = postings;
-        this.checkCancelled = checkCancelled;
         this.kept = answers.get(signature);
     }
 
     /** Null if the search is too cheap to keep anything of, or if more than a document's own values decides whether it matches. */
-    public static @Nullable Question of(KeptAnswers answers, List<Shard> shards, Runnable checkCancelled)
-            throws IOException {
+    public static @Nullable Question of(KeptAnswers answers, List<Shard> shards) throws IOException {
         List<ShardSegment> large = new ArrayList<>();
         long postings = 0;
         for (int i = 0; i < shards.size(); i++) {
@@ -99,7 +91,7 @@ public final class Question {
             name.condition(shard.condition, shard.segments());
         }
         Signature signature = name.build();
-        return signature == null ? null : new Question(answers, shards, signature, large, postings, checkCancelled);
+        return signature == null ? null : new Question(answers, shards, signature, large, postings);
     }
 
     public List<Shard> shards() {

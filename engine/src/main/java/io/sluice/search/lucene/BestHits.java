@@ -26,8 +26,7 @@ record BestHits(HitSearch search, Hits strategy) {
                 words,
                 shards(search.query().filters),
                 wanted,
-                search.group().shards.getFirst().caches.finalists(),
-                search.group()::beat);
+                search.group().shards.getFirst().caches.finalists());
     }
 
     private ScoreDoc[] first(int wanted, float score) throws IOException {
@@ -54,10 +53,10 @@ record BestHits(HitSearch search, Hits strategy) {
             PageEnd pageEnd = search.pageEnd();
             ValueOrder order = ValueOrder.of(sort, pageEnd == null ? null : pageEnd.values()[0], query.filters);
             required.removeIf(order::implies);
-            docs = BestValues.find(order, shardsMatching(required), wanted, search.group()::beat);
+            docs = BestValues.find(order, shardsMatching(required), wanted);
 
         } else {
-            docs = BestKeywords.find(sort, shardsMatching(required), wanted, search.group()::beat);
+            docs = BestKeywords.find(sort, shardsMatching(required), wanted);
         }
         return new TopMatches(docs, null, docs.length < wanted);
     }

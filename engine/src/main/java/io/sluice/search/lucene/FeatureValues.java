@@ -3,6 +3,7 @@ package io.sluice.search.lucene;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.json.Json;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.query.ltr.RankerQuery;
 import io.sluice.search.best.ProbeScorers;
 import io.sluice.search.best.ValueFeatures;
@@ -58,19 +59,15 @@ final class FeatureValues {
                 if (Float.isNaN(known[from + i])) unknown[count++] = hits.docs[i];
             }
             if (count == 0) continue;
-            float[] own = ProbeScorers.score(
-                    query.features().get(feature),
-                    conditions,
-                    Arrays.copyOf(unknown, count),
-                    hits.shard.cancellation::check);
+            float[] own = ProbeScorers.score(query.features().get(feature), conditions, Arrays.copyOf(unknown, count));
             for (int i = from, next = 0; next < count; i++) {
                 if (Float.isNaN(known[i])) known[i] = own[next++];
             }
         }
     }
 
-    float[] scores(Runnable checkCancelled) {
-        return query.score(values, size, checkCancelled);
+    float[] scores() {
+        return query.score(values, size, RequestWork::checkIn);
     }
 
     /** For the document at that place, as OpenSearch's plugin logs them. */

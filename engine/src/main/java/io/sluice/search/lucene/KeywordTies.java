@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.column.PackedTexts;
 import io.sluice.search.plan.Technique;
 import java.io.IOException;
@@ -95,7 +96,7 @@ final class KeywordTies {
         private @Nullable BytesRef keyword;
 
         InSegment(LeafReaderContext segment, int[] docs, long[] keys, int from, int to) throws IOException {
-            search.group().beat();
+            RequestWork.checkIn();
             this.segment = segment.reader();
             this.texts = search.group()
                     .shards

@@ -333,7 +333,6 @@ public final class LuceneSearch {
                     compiled::now,
                     terms,
                     workspace,
-                    cancellation::check,
                     hits -> new BucketHits(new CompiledRequest(hits, compiled), counted, part.scanner, cancellation),
                     Families.ROOT);
         }
@@ -346,8 +345,7 @@ public final class LuceneSearch {
                         part.scanner.getIndexReader(),
                         part.scanner.termStates,
                         part::hasMatch,
-                        part::render,
-                        cancellation::checkAndHold));
+                        part::render));
             request.refinements().suggesters().write(shards, out);
         }
 

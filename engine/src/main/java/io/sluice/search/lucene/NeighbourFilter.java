@@ -30,7 +30,7 @@ record NeighbourFilter(Condition condition, LeafReaderContext segment, Cancellat
         int maxDoc = segment.reader().maxDoc();
         cancellation.hold(maxDoc / Byte.SIZE);
         FixedBitSet matches = new FixedBitSet(maxDoc);
-        Scan scan = new Scan(condition, segment, 0, maxDoc, cancellation::check);
+        Scan scan = new Scan(condition, segment, 0, maxDoc);
         for (MatchBatch batch = new MatchBatch(); scan.next(batch); ) batch.markIn(matches);
         return matches;
     }

@@ -115,8 +115,7 @@ final class Ranking {
         for (int from = first; from < end; ) {
             Condition few = contenders();
             skipped |= few != null;
-            Scan scan = new Scan(
-                    few != null ? few : shard.conditionOf(query), segment, from, end, shard.cancellation::check);
+            Scan scan = new Scan(few != null ? few : shard.conditionOf(query), segment, from, end);
             from = follow(scan, few, end);
         }
     }

@@ -75,7 +75,7 @@ final class Recall {
         List<Question.Shard> each = new ArrayList<>(shards.size());
         for (int i = 0; i < shards.size(); i++)
             each.add(shards.get(i).asked(queries.get(i), requests.get(i).index.mappingVersion()));
-        return Question.of(answers, each, shards.getFirst().cancellation::check);
+        return Question.of(answers, each);
     }
 
     /** Keeps the lists that the shards have just made of the question's matches, and returns whether they are few enough for that. */

@@ -102,17 +102,11 @@ final class RescorePhase {
             int[] docs = docsOf(shard, hits, places, next);
             if (docs.length == 0) continue;
             if (ranker != null) ranked.add(new FeatureValues.Hits(shard, docs));
-            else
-                System.arraycopy(
-                        ProbeScorers.score(query, shard.conditions(), docs, cancellation::check),
-                        0,
-                        found,
-                        next,
-                        docs.length);
+            else System.arraycopy(ProbeScorers.score(query, shard.conditions(), docs), 0, found, next, docs.length);
             next += docs.length;
         }
         // A model takes the hits of all the shards together, which fills its blocks.
-        if (ranker != null && next > 0) found = new FeatureValues(ranker, ranked).scores(cancellation::check);
+        if (ranker != null && next > 0) found = new FeatureValues(ranker, ranked).scores();
         float boost = ranker != null && query instanceof BoostQuery boosted ? boosted.getBoost() : 1;
         float[] scores = new float[found.length];
         for (int i = 0; i < scores.length; i++) scores[places[i]] = found[i] * boost;

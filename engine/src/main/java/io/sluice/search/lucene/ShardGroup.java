@@ -107,10 +107,6 @@ final class ShardGroup implements Closeable {
         return segments.get(ReaderUtil.subIndex(doc, segments));
     }
 
-    void beat() {
-        shards.getFirst().cancellation.check();
-    }
-
     private IndexReader reader() {
         return combined != null ? combined : shards.getFirst().getIndexReader();
     }

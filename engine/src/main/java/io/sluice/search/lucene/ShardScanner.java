@@ -5,6 +5,7 @@ import io.sluice.query.StoppableSearcher;
 import io.sluice.query.clause.KnownTerms;
 import io.sluice.query.knn.QuickFilters;
 import io.sluice.query.limit.OpenClauses;
+import io.sluice.query.limit.Strides;
 import io.sluice.query.pattern.Expansions;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.SegmentColumns;
@@ -33,12 +34,9 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TermStates;
-import org.apache.lucene.search.BulkScorer;
 import org.apache.lucene.search.CollectionTerminatedException;
 import org.apache.lucene.search.Collector;
-import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.FuzzyQuery;
-import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.SimpleCollector;
@@ -51,7 +49,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Searches one shard for one search, and can be stopped between and within segments. */
 final class ShardScanner extends StoppableSearcher implements Expansions, KnownTerms, QuickFilters {
-    private static final int LARGE_SEGMENT_DOCS = 100_000;
     private static final int FIRST_POSTINGS = 1_024;
 
     /** @param conditions know what the query means in this shard */
@@ -146,7 +143,7 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
         shortlist = shortlist != null
                         && query.narrowing != null
                         && query.narrowing.wider().equals(listedFor)
-                ? shortlist.narrowed(conditions().of(query.narrowing.filter()), leafContexts, cancellation::check)
+                ? shortlist.narrowed(conditions().of(query.narrowing.filter()), leafContexts)
                 : listUpTo(query, most.get());
         listedFor = query;
         return shortlist;
@@ -154,7 +151,7 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
 
     private @Nullable MatchList listUpTo(Conjunction query, long most) throws IOException {
         if (most < 0) return null;
-        MatchList matches = MatchList.of(conditionOf(query), leafContexts, most, _ -> null, cancellation::check);
+        MatchList matches = MatchList.of(conditionOf(query), leafContexts, most, _ -> null);
         if (matches != null) cancellation.hold((long) Integer.BYTES * matches.size());
         return matches;
     }
@@ -205,8 +202,7 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
         long count = 0;
         for (int i = 0; i < leafContexts.size() && count <= limit; i++) {
             LeafReaderContext segment = leafContexts.get(i);
-            count += new Scan(matching, segment, 0, segment.reader().maxDoc(), cancellation::check)
-                    .count(limit - count, batch);
+            count += new Scan(matching, segment, 0, segment.reader().maxDoc()).count(limit - count, batch);
         }
         return count;
     }
@@ -252,7 +248,7 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
         int found = 0;
         for (LeafReaderContext segment : leafContexts) {
             if (found == wanted) break;
-            Scan scan = new Scan(matching, segment, 0, segment.reader().maxDoc(), cancellation::check);
+            Scan scan = new Scan(matching, segment, 0, segment.reader().maxDoc());
             while (found < wanted && scan.reached() < segment.reader().maxDoc()) {
                 IntsRef some = scan.step(FIRST_POSTINGS);
                 for (int i = 0; i < some.length && found < wanted; i++) docs[found++] = segment.docBase + some.ints[i];
@@ -296,39 +292,16 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
         plan.onUsed(Hits.RANGE_MASK);
         Weight weight = createWeight(rewrite(Objects.requireNonNull(query.scored)), collector.scoreMode(), 1);
         collector.setWeight(weight);
-        for (LeafReaderContext segment : leafContexts) {
-            cancellation.check();
-            BulkScorer scorer = weight.bulkScorer(segment);
-            if (scorer != null) score(scorer, segment, passed.get(segment.ord), collector);
-        }
-    }
-
-    private void score(BulkScorer scorer, LeafReaderContext segment, Bits passed, Collector collector)
-            throws IOException {
-        try {
-            LeafCollector leaf = collector.getLeafCollector(segment);
-            for (int next = 0; next < passed.length(); cancellation.check())
-                next = scorer.score(leaf, passed, next, Math.min(passed.length(), next + LARGE_SEGMENT_DOCS));
-            leaf.finish();
-        } catch (CollectionTerminatedException enough) {
-            // That is how a collector says that it wants no more of this segment.
-        }
+        Strides strides = strides();
+        for (LeafReaderContext segment : leafContexts)
+            score(weight, segment, passed.get(segment.ord), collector, strides);
     }
 
     private void scan(Query query, Collector collector) throws IOException {
         Weight weight = createWeight(rewrite(query), collector.scoreMode(), 1);
         collector.setWeight(weight);
-        for (LeafReaderContext segment : leafContexts) {
-            cancellation.check();
-            // Lucene scores in many small windows once it has a timeout to check, which a small segment does not repay.
-            setTimeout(
-                    segment.reader().maxDoc() < LARGE_SEGMENT_DOCS
-                            ? null
-                            : () -> {
-                                cancellation.check();
-                                return false;
-                            });
-            searchLeaf(segment, 0, DocIdSetIterator.NO_MORE_DOCS, weight, collector);
-        }
+        Strides strides = strides();
+        for (LeafReaderContext segment : leafContexts)
+            score(weight, segment, segment.reader().getLiveDocs(), collector, strides);
     }
 }

@@ -1,6 +1,5 @@
 package io.sluice.search.lucene;
 
-import io.sluice.query.limit.RequestWork;
 import io.sluice.query.score.FunctionScoreQuery;
 import io.sluice.search.column.Thresholds;
 import io.sluice.search.count.IdleThreads;
@@ -11,7 +10,6 @@ import io.sluice.search.plan.Technique.Hits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +31,11 @@ final class SideBySide {
             List<ShardScanner> shards, List<CompiledRequest> requests, IdleThreads idleThreads, Finder finder)
             throws IOException {
         if (shards.size() < 2 || !isWorthIt(shards, requests)) return null;
-        LongConsumer listener = RequestWork.listener();
         Matches[] found = new Matches[shards.size()];
         List<ParallelTasks.Chore> chores = new ArrayList<>();
         for (int i = 0; i < found.length; i++) {
             int place = i;
-            chores.add(_ -> found[place] =
-                    RequestWork.reportingTo(listener, () -> finder.find(requests.get(place), shards.get(place))));
+            chores.add(_ -> found[place] = finder.find(requests.get(place), shards.get(place)));
         }
         return ParallelTasks.runIfHelped(chores, idleThreads) ? List.of(found) : null;
     }

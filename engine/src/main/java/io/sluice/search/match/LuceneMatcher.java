@@ -1,5 +1,6 @@
 package io.sluice.search.match;
 
+import io.sluice.query.limit.RequestWork;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A query that is left to Lucene. It opens nothing until it is asked. */
 final class LuceneMatcher extends Matcher {
+    /** It may stand for a thousand clauses. */
+    private static final int DOCS_BETWEEN_CHECKS = 256;
+
     private final Weight weight;
     private final LeafReaderContext segment;
     private final boolean onlyConfirms;
@@ -20,6 +24,7 @@ final class LuceneMatcher extends Matcher {
     private boolean supplied;
     private @Nullable ScorerSupplier supplier;
     private long cost = -1;
+    private int steps;
     private @Nullable DocIdSetIterator docs;
     private @Nullable TwoPhaseIterator confirmation;
 
@@ -82,8 +87,13 @@ final class LuceneMatcher extends Matcher {
         return confirmation != null;
     }
 
+    private void step() {
+        if (++steps % DOCS_BETWEEN_CHECKS == 0) RequestWork.checkIn();
+    }
+
     @Override
     public boolean matches(int doc) throws IOException {
+        step();
         DocIdSetIterator each = docs();
         if ((each.docID() < doc ? each.advance(doc) : each.docID()) != doc) return false;
         if (confirmation == null) return true;
@@ -98,9 +108,11 @@ final class LuceneMatcher extends Matcher {
         if (each.docID() < from) each.advance(from);
         if (confirmation != null) {
             for (int doc = each.docID(); doc < to; doc = each.nextDoc()) {
+                step();
                 if (confirmation.matches()) window.set(doc - from);
             }
         } else if (each.docID() < to) {
+            RequestWork.checkIn();
             each.intoBitSet(to, window, from);
         }
         return each.docID();
@@ -110,6 +122,7 @@ final class LuceneMatcher extends Matcher {
     void list(int from, int to, IntsRefBuilder out) throws IOException {
         DocIdSetIterator each = docs();
         for (int doc = each.docID() < from ? each.advance(from) : each.docID(); doc < to; doc = each.nextDoc()) {
+            step();
             if (confirmation == null || confirmation.matches()) out.append(doc);
         }
     }

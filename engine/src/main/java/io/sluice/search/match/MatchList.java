@@ -1,5 +1,6 @@
 package io.sluice.search.match;
 
+import io.sluice.query.limit.RequestWork;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -37,8 +38,7 @@ public final class MatchList {
             Condition condition,
             List<LeafReaderContext> segments,
             long most,
-            IOFunction<LeafReaderContext, int @Nullable []> known,
-            Runnable checkCancelled)
+            IOFunction<LeafReaderContext, int @Nullable []> known)
             throws IOException {
         int[][] bySegment = new int[segments.size()][];
         Arrays.fill(bySegment, NONE);
@@ -53,7 +53,7 @@ public final class MatchList {
                 earlier += given.length;
                 continue;
             }
-            Scan scan = new Scan(condition, segment, 0, segment.reader().maxDoc(), checkCancelled);
+            Scan scan = new Scan(condition, segment, 0, segment.reader().maxDoc());
             int size = 0;
 
             while (scan.reached() < segment.reader().maxDoc()) {
@@ -104,12 +104,11 @@ public final class MatchList {
     }
 
     /** Those that match this too. */
-    public MatchList narrowed(Condition condition, List<LeafReaderContext> segments, Runnable checkCancelled)
-            throws IOException {
+    public MatchList narrowed(Condition condition, List<LeafReaderContext> segments) throws IOException {
         int[][] kept = bySegment.clone();
         for (LeafReaderContext segment : segments) {
             if (in(segment).length == 0) continue;
-            checkCancelled.run();
+            RequestWork.checkIn();
             int[] docs = in(segment).clone();
             kept[segment.ord] =
                     Arrays.copyOf(docs, condition.open(segment, docs.length).keep(docs, docs.length));

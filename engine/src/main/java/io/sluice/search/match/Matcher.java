@@ -1,5 +1,6 @@
 package io.sluice.search.match;
 
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.column.DocLanes;
 import java.io.IOException;
 import java.util.Arrays;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A query's matches in one segment, deleted ones included. Each call must be about later documents than the last. */
 public abstract class Matcher {
+    /** A batch may go through a thousand matchers. */
+    private static final int DOCS_WORTH_A_CHECK = 1_024;
+
     Matcher() {}
 
     /** About how many documents match. */
@@ -49,11 +53,13 @@ public abstract class Matcher {
 
     /** Keeps those of the ascending documents that match, and returns how many they are. */
     public final int keep(int[] docs, int size) throws IOException {
+        if (size >= DOCS_WORTH_A_CHECK) RequestWork.checkIn();
         return size == 0 ? 0 : sift(docs, size, true);
     }
 
     /** Likewise for those that do not match. */
     public final int drop(int[] docs, int size) throws IOException {
+        if (size >= DOCS_WORTH_A_CHECK) RequestWork.checkIn();
         return size == 0 ? 0 : sift(docs, size, false);
     }
 

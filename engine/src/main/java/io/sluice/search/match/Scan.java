@@ -1,5 +1,6 @@
 package io.sluice.search.match;
 
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.Thresholds;
 import java.io.IOException;
@@ -22,7 +23,6 @@ public final class Scan {
     /** About a batch of matches. */
     private static final int SHORT_STEP = 4_096;
 
-    private final Runnable checkCancelled;
     private final int end;
     private List<Lead> leads = List.of();
     private @Nullable WindowScan windows;
@@ -37,11 +37,8 @@ public final class Scan {
 
     /**
      * @param from a multiple of 64
-     * @param checkCancelled throws if the search is to stop
      */
-    public Scan(Condition condition, LeafReaderContext segment, int from, int to, Runnable checkCancelled)
-            throws IOException {
-        this.checkCancelled = checkCancelled;
+    public Scan(Condition condition, LeafReaderContext segment, int from, int to) throws IOException {
         this.next = to;
         this.end = to;
         if (condition.rulesOut(segment)) return;
@@ -55,11 +52,7 @@ public final class Scan {
         leads = Leads.of(condition, segment);
         if (leads.isEmpty())
             windows = new WindowScan(
-                    condition instanceof Condition.Hinted hinted ? hinted.condition() : condition,
-                    segment,
-                    from,
-                    to,
-                    checkCancelled);
+                    condition instanceof Condition.Hinted hinted ? hinted.condition() : condition, segment, from, to);
     }
 
     /** Whether a term that leads the condition there has its postings in memory, and room for notes beside them. */
@@ -81,7 +74,7 @@ public final class Scan {
             waiting = ArrayUtil.growNoCopy(waiting, endOfWaiting);
             System.arraycopy(found.ints, taken, waiting, 0, endOfWaiting);
         }
-        checkCancelled.run();
+        RequestWork.checkIn();
         return batch.size() > 0;
     }
 
@@ -111,7 +104,7 @@ public final class Scan {
             boolean _ = postings < LONG_STEP ? windows.nextFew(ofWindows) : windows.next(ofWindows);
             return new IntsRef(ofWindows.docs(), 0, ofWindows.size());
         }
-        checkCancelled.run();
+        RequestWork.checkIn();
         long reach = end;
         for (Lead lead : leads)
             reach = Math.min(reach, lead.reach(next, Thresholds.size(postings, 1 + postings / 100)));

@@ -1,5 +1,6 @@
 package io.sluice.search.match;
 
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.Thresholds;
 import java.io.IOException;
@@ -27,12 +28,10 @@ final class WindowScan {
     private final List<RangeMatcher> checked = new ArrayList<>();
     private final List<Bits> masks = new ArrayList<>();
     private final FixedBitSet window;
-    private final Runnable checkCancelled;
     private final int end;
     private int next;
 
-    WindowScan(Condition condition, LeafReaderContext segment, int from, int to, Runnable checkCancelled)
-            throws IOException {
+    WindowScan(Condition condition, LeafReaderContext segment, int from, int to) throws IOException {
         Condition.All all =
                 condition instanceof Condition.All own ? own : new Condition.All(List.of(condition), List.of());
         int maxDoc = segment.reader().maxDoc();
@@ -65,7 +64,6 @@ final class WindowScan {
         Bits live = segment.reader().getLiveDocs();
         if (live != null) masks.add(live);
         this.window = new FixedBitSet(Math.min(to - from, windowDocs));
-        this.checkCancelled = checkCancelled;
         this.next = from;
         this.end = to;
     }
@@ -91,6 +89,7 @@ final class WindowScan {
 
     private boolean checkedAsBits(int from) throws IOException {
         for (RangeMatcher range : checked) {
+            RequestWork.checkIn();
             if (!range.keep(window, from)) return false;
         }
         return true;
@@ -122,7 +121,7 @@ final class WindowScan {
 
     /** Returns where the window begins. */
     private int fillWindow() throws IOException {
-        checkCancelled.run();
+        RequestWork.checkIn();
         int from = next;
         int to = from + Math.min(window.length(), end - from);
         window.clear();

@@ -6,6 +6,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.json.JsonSize;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.syntax.Options;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -62,7 +63,7 @@ record Collation(String template, JsonNode params, boolean prune) {
                         "the query of [collate] has more than " + MAX_CHARACTERS + " characters");
         }
         byte[] json = tags.appendTail(query).toString().getBytes(StandardCharsets.UTF_8);
-        shard.checkCancelled().accept(JsonSize.of(json).treeBytes());
+        RequestWork.claim(JsonSize.of(json).treeBytes());
         return shard.hasMatch().apply(Json.parse(json));
     }
 }

@@ -1,9 +1,9 @@
 package io.sluice.search.suggest;
 
 import io.sluice.query.clause.TermList;
+import io.sluice.query.limit.RequestWork;
 import java.util.Comparator;
 import java.util.PriorityQueue;
-import java.util.function.LongConsumer;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.automaton.Automaton;
@@ -27,12 +27,9 @@ final class CompletionQueue {
 
     private final PriorityQueue<Range> ranges = new PriorityQueue<>(
             Comparator.comparingLong(Range::score).reversed().thenComparing(Range::form));
-    private final LongConsumer checkCancelled;
     private int mostRanges;
 
-    CompletionQueue(LongConsumer checkCancelled) {
-        this.checkCancelled = checkCancelled;
-    }
+    CompletionQueue() {}
 
     static long scoreOf(int weight, int boost) {
         return weight == 0 || boost == 0 ? (long) weight + boost : (long) weight * boost;
@@ -52,13 +49,13 @@ final class CompletionQueue {
         ranges.add(new Range(all, segment, from, to, boost, best, scoreOf(all.weight(best), boost)));
         if (ranges.size() <= mostRanges) return;
         mostRanges = 2 * ranges.size() + 64;
-        checkCancelled.accept((long) BYTES_A_RANGE * (mostRanges - ranges.size()));
+        RequestWork.claim((long) BYTES_A_RANGE * (mostRanges - ranges.size()));
     }
 
     /** The range whose best is the next form, or null after the last. */
     @Nullable
     Range next() {
-        checkCancelled.accept(0);
+        RequestWork.checkIn();
         Range first = ranges.poll();
         if (first == null) return null;
         add(first.all, first.segment, first.from, first.best, first.boost);

@@ -6,6 +6,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.field.MappedCompletion;
 import io.sluice.mapping.field.MappedCompletion.Completion;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.suggest.Suggestion.Proposal;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
@@ -19,7 +20,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
@@ -94,7 +94,7 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
         List<Proposal> options = new ArrayList<>();
         for (Option option : best) options.add(option.withHit());
         var suggestion = new Suggestion(basics.text(), 0, basics.text().length(), Double.NEGATIVE_INFINITY, options);
-        shards.getFirst().checkCancelled().accept(suggestion.memoryBytes());
+        RequestWork.claim(suggestion.memoryBytes());
         return List.of(List.of(suggestion));
     }
 
@@ -106,16 +106,16 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
         if (basics.analyzer() != null || !shard.schema().levelOf(field.name()).isEmpty())
             throw SluiceException.illegalArgument(
                     "[completion] does not support [analyzer], or a field of a [nested] object");
-        List<BytesRef> forms = field.formsOfPrefix(basics.text(), AnalysisMeter.forTexts(shard.checkCancelled()));
+        List<BytesRef> forms = field.formsOfPrefix(basics.text(), AnalysisMeter.forTexts(RequestWork.listener()));
         FuzzyPrefix near = prefixes.get(forms);
         if (near == null && fuzzy != null && !forms.isEmpty()) {
             near = new FuzzyPrefix(forms, fuzzy);
-            shard.checkCancelled().accept(near.beginnings.ramBytesUsed());
+            RequestWork.claim(near.beginnings.ramBytesUsed());
             prefixes.put(forms, near);
         }
-        var best = new Best(basics.size(), floor, distinct, shard.checkCancelled());
+        var best = new Best(basics.size(), floor, distinct);
         do {
-            var queue = new CompletionQueue(shard.checkCancelled());
+            var queue = new CompletionQueue();
             List<LeafReaderContext> inFiles = new ArrayList<>();
             for (LeafReaderContext segment : shard.reader().leaves()) {
                 Completions held = shard.terms().held(Completions.STRUCTURE, field.name(), segment, TERMS_A_SEARCH);
@@ -142,14 +142,12 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
         private int size;
         private final long floor;
         private final boolean distinct;
-        private final LongConsumer checkCancelled;
 
         /** @param floor no lower score is of interest, though some may be found */
-        Best(int size, long floor, boolean distinct, LongConsumer checkCancelled) {
+        Best(int size, long floor, boolean distinct) {
             this.floor = floor;
             this.size = size;
             this.distinct = distinct;
-            this.checkCancelled = checkCancelled;
         }
 
         /**
@@ -184,7 +182,7 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
                 while (term != null
                         && StringHelper.startsWith(term, start)
                         && offer(Completion.of(term), next.score(), terms, next.segment())) {
-                    checkCancelled.accept(0);
+                    RequestWork.checkIn();
                     term = terms.next();
                 }
             }
@@ -208,7 +206,7 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
                 BytesRef term = terms.term();
                 int next = Math.max(grade + 1, Byte.toUnsignedInt(term.bytes[term.offset]));
                 for (; term != null && StringHelper.startsWith(term, start.get()); term = terms.next()) {
-                    checkCancelled.accept(0);
+                    RequestWork.checkIn();
                     int weight = Completion.weightOf(term);
                     // If the grade's heaviest loses, so does every later term of the grade.
                     if (weight >= leastScore()
@@ -220,10 +218,10 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
         }
 
         void searchNear(Terms all, FuzzyPrefix near, LeafReaderContext segment) throws IOException {
-            CompiledAutomaton wanted = near.terms(checkCancelled);
+            CompiledAutomaton wanted = near.terms(RequestWork.listener());
             TermsEnum terms = all.intersect(wanted, null);
             for (BytesRef term = terms.next(); term != null; term = terms.next()) {
-                checkCancelled.accept(0);
+                RequestWork.checkIn();
                 int heaviest = MappedCompletion.heaviestOf(Byte.toUnsignedInt(term.bytes[term.offset]));
                 if (scoreOf(heaviest, near.mostBoost) < leastScore()) return;
                 Completion completion = Completion.of(term);

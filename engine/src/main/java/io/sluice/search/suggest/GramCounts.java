@@ -1,5 +1,6 @@
 package io.sluice.search.suggest;
 
+import io.sluice.query.limit.RequestWork;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -35,7 +36,7 @@ final class GramCounts {
         String gram = words.length == 1 ? words[0] : String.join(separator, words);
         Long count = known.get(gram);
         if (count == null) {
-            shard.checkCancelled().accept(BYTES_EACH + 2L * gram.length());
+            RequestWork.claim(BYTES_EACH + 2L * gram.length());
             count = shard.totalTermFreq(new Term(field, gram));
             known.put(gram, count);
         }

@@ -5,6 +5,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.AnalyzedWord;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.suggest.Suggestion.Proposal;
 import io.sluice.search.suggest.WordGenerator.Candidate;
 import io.sluice.search.syntax.Options;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.IntPredicate;
-import java.util.function.LongConsumer;
 import org.apache.lucene.analysis.shingle.ShingleFilter;
 import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.jspecify.annotations.Nullable;
@@ -101,8 +101,7 @@ final class PhraseSuggester implements Suggester {
                     .mapToInt(AnalyzedWord::span)
                     .max()
                     .orElse(1);
-            var walk = new Walk(
-                    places, counts, gramSize > 0 ? gramSize : longest, basics.shardSize(), shard.checkCancelled());
+            var walk = new Walk(places, counts, gramSize > 0 ? gramSize : longest, basics.shardSize());
             cutoff = walk.cutoff;
             for (Phrase phrase : walk.best()) {
                 String text = String.join(separator, phrase.words());
@@ -146,11 +145,11 @@ final class PhraseSuggester implements Suggester {
         long characters = basics.text().length()
                 + (long) places.size()
                         * (separator.length() + String.join("", marks).length());
-        shard.checkCancelled().accept(basics.shardSize() * (256 + 12 * characters));
+        RequestWork.claim(basics.shardSize() * (256 + 12 * characters));
         for (List<Candidate> place : places) {
             Map<String, Candidate> others = new HashMap<>();
             for (WordGenerator generator : generators) {
-                shard.checkCancelled().accept(generator.speller().workingBytes(generator.size()));
+                RequestWork.claim(generator.speller().workingBytes(generator.size()));
                 for (Candidate other : generator.candidates(place.getFirst().word(), trust, shard))
                     others.put(other.word(), other);
             }
@@ -188,19 +187,16 @@ final class PhraseSuggester implements Suggester {
         private final GramCounts counts;
         private final int grams;
         private final int size;
-        private final LongConsumer checkCancelled;
         private final String[] path;
         private final PriorityQueue<Phrase> kept = new PriorityQueue<>(WORST_FIRST);
         private final double cutoff;
         private int steps;
 
-        Walk(List<List<Candidate>> places, GramCounts counts, int grams, int size, LongConsumer checkCancelled)
-                throws IOException {
+        Walk(List<List<Candidate>> places, GramCounts counts, int grams, int size) throws IOException {
             this.places = places;
             this.counts = counts;
             this.grams = grams;
             this.size = size;
-            this.checkCancelled = checkCancelled;
             this.path = new String[places.size()];
             double typed = 0;
             for (int i = 0; i < path.length; i++) typed += step(i, places.get(i).getFirst());
@@ -213,7 +209,7 @@ final class PhraseSuggester implements Suggester {
         }
 
         private void from(int place, int errorsLeft, double sum) throws IOException {
-            if (++steps % STEPS_PER_CHECK == 0) checkCancelled.accept(0);
+            if (++steps % STEPS_PER_CHECK == 0) RequestWork.checkIn();
             if (place == path.length) {
                 // OpenSearch's scores mix the two bases like this.
                 double score = Math.exp(sum);

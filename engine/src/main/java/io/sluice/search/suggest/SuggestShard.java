@@ -7,10 +7,10 @@ import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.AnalyzedWord;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedTerms;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.term.ShardTermStates;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.Term;
@@ -22,15 +22,13 @@ import org.jspecify.annotations.Nullable;
  * One shard as suggesters see it.
  *
  * @param hasMatch tells whether a query finds any document
- * @param checkCancelled is told of further bytes, or of none, and throws if the search is to stop
  */
 public record SuggestShard(
         Schema schema,
         IndexReader reader,
         ShardTermStates terms,
         IOFunction<JsonNode, Boolean> hasMatch,
-        HitJson hits,
-        LongConsumer checkCancelled) {
+        HitJson hits) {
     /** Shows a document as the search shows its hits. */
     @FunctionalInterface
     public interface HitJson {
@@ -64,6 +62,6 @@ public record SuggestShard(
                         ? usual
                         : schema.rules().analyzers().requireAnalyzer(analyzer, SluiceException::illegalArgument),
                 text,
-                AnalysisMeter.forTexts(checkCancelled));
+                AnalysisMeter.forTexts(RequestWork.listener()));
     }
 }

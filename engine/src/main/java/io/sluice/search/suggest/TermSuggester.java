@@ -1,6 +1,7 @@
 package io.sluice.search.suggest;
 
 import io.sluice.mapping.analysis.AnalyzedWord;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.suggest.Suggestion.Proposal;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,7 +14,7 @@ import org.apache.lucene.index.Term;
 record TermSuggester(Speller speller) implements Suggester {
     @Override
     public List<Suggestion> suggest(Basics basics, SuggestShard shard) throws IOException {
-        shard.checkCancelled().accept(speller.workingBytes(basics.shardSize()));
+        RequestWork.claim(speller.workingBytes(basics.shardSize()));
         List<Suggestion> found = new ArrayList<>();
         for (AnalyzedWord word : shard.words(basics.text(), basics.field(), basics.analyzer())) {
             List<Proposal> options = Arrays.stream(
@@ -22,7 +23,7 @@ record TermSuggester(Speller speller) implements Suggester {
                     .toList();
             found.add(new Suggestion(
                     word.text(), word.start(), word.end() - word.start(), Double.NEGATIVE_INFINITY, options));
-            shard.checkCancelled().accept(found.getLast().memoryBytes());
+            RequestWork.claim(found.getLast().memoryBytes());
         }
         return found;
     }

@@ -8,6 +8,7 @@ import io.sluice.mapping.AnalyzeRequest;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedText;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.suggest.Suggestion.Proposal;
 import io.sluice.source.SourcePaths;
 import java.io.IOException;
@@ -69,14 +70,14 @@ public final class TermVectors implements Suggester {
     }
 
     private Map<String, List<JsonNode>> tokensByTerm(MappedField field, SuggestShard shard) {
-        shard.checkCancelled().accept(0);
+        RequestWork.checkIn();
         ObjectNode request = Json.object().put("field", field.name());
         SourcePaths.valuesAndNulls(document, shard.schema().sourcePaths(field))
                 .filter(value -> field.indexedText(value) != null)
                 .flatMap(value -> Stream.ofNullable(value.isNull() ? field.indexedText(value) : value.asText()))
                 .forEach(request.putArray("text")::add);
         if (analyzers.has(field.name())) request.set("analyzer", analyzers.get(field.name()));
-        return AnalyzeRequest.reportingTo(shard.checkCancelled(), shard.schema(), request)
+        return AnalyzeRequest.reportingTo(RequestWork.listener(), shard.schema(), request)
                 .path("tokens")
                 .valueStream()
                 .collect(Collectors.groupingBy(

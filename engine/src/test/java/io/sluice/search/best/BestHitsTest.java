@@ -147,7 +147,7 @@ class BestHitsTest {
                 }
                 try (DirectoryReader view = DirectoryReader.open(writer)) {
                     List<CompetingShard> shard = shard(new IndexSearcher(view), List.of(), List.of());
-                    winners.add(BestScores.find(words, shard, 1, kept, () -> {})[0].doc);
+                    winners.add(BestScores.find(words, shard, 1, kept)[0].doc);
                 }
             }
         }
@@ -159,8 +159,8 @@ class BestHitsTest {
         List<Query> filters = some(Draws::filter);
         List<Query> exclusions = RANDOM.nextInt(5) == 0 ? List.of(filter()) : List.of();
         int wanted = pick(1, 10, 10, 150);
-        ScoreDoc[] found = unlessAbandoned(
-                () -> BestScores.find(words, shard(searcher, filters, exclusions), wanted, kept, () -> {}));
+        ScoreDoc[] found =
+                unlessAbandoned(() -> BestScores.find(words, shard(searcher, filters, exclusions), wanted, kept));
         if (found == null) return false;
         Query whole = whole(words, filters, exclusions);
         var everyMatch = new TopScoreDocCollectorManager(wanted, Integer.MAX_VALUE);
@@ -185,8 +185,8 @@ class BestHitsTest {
                                 whole, new TopFieldCollectorManager(sort, wanted, after, Integer.MAX_VALUE))
                         .scoreDocs;
                 ValueOrder order = ValueOrder.of(sort, after == null ? null : after.fields[0], filters);
-                int[] contenders = unlessAbandoned(
-                        () -> BestValues.find(order, shard(searcher, filters, List.of()), wanted, () -> {}));
+                int[] contenders =
+                        unlessAbandoned(() -> BestValues.find(order, shard(searcher, filters, List.of()), wanted));
                 if (contenders != null) {
                     taken++;
                     List<Integer> docs = Arrays.stream(contenders).boxed().toList();
@@ -219,8 +219,8 @@ class BestHitsTest {
             List<Query> filters = some(Draws::filter);
             Query whole = whole(MatchAllDocsQuery.INSTANCE, filters, List.of());
             int wanted = pick(1, 10, 40);
-            int[] contenders = unlessAbandoned(
-                    () -> BestKeywords.find(sort, shard(searcher, filters, List.of()), wanted, () -> {}));
+            int[] contenders =
+                    unlessAbandoned(() -> BestKeywords.find(sort, shard(searcher, filters, List.of()), wanted));
             if (contenders == null) continue;
             taken++;
             ScoreDoc[] expected =

@@ -38,7 +38,7 @@ class ConditionsTest {
                         .add(new Term("title", "desk"), second)
                         .setSlop(slop)
                         .build());
-                Scan scan = new Scan(phrase, shard.leaves().getFirst(), 0, shard.maxDoc(), () -> {});
+                Scan scan = new Scan(phrase, shard.leaves().getFirst(), 0, shard.maxDoc());
                 assertThat(scan.count(Long.MAX_VALUE, new MatchBatch())).isEqualTo(matches);
             }
         }

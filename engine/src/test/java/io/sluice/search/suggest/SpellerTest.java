@@ -103,8 +103,7 @@ class SpellerTest {
                 "min_word_length", lucene.getMinQueryLength(),
                 "max_term_freq", lucene.getMaxQueryFrequency(),
                 "min_doc_freq", lucene.getThresholdFrequency());
-        var shard = new SuggestShard(
-                Schema.of(Json.object(), Json.object()), reader, terms, _ -> true, (_, _) -> "", _ -> {});
+        var shard = new SuggestShard(Schema.of(Json.object(), Json.object()), reader, terms, _ -> true, (_, _) -> "");
         Term typed = new Term("word", word());
         int size = dice.pick(1, 3, 20);
         List<String> found = shown(new Speller(Options.of("term", options)).near(typed, size, shard));

@@ -17,7 +17,6 @@ import io.sluice.load.SearchJobKind;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryLedger;
-import io.sluice.query.limit.RequestWork;
 import io.sluice.query.ltr.Ranker;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
@@ -386,9 +385,7 @@ public final class LocalSearcher implements ShardSearcher {
                 cancellation -> {
                     try {
                         holdFilters(taken, cancellation::checkAndHold);
-                        return RequestWork.reportingTo(
-                                cancellation::checkAndHold,
-                                () -> Ranker.among(taken.rankers, () -> work.run(cancellation)));
+                        return Ranker.among(taken.rankers, () -> work.run(cancellation));
                     } catch (IndexSearcher.TooManyClauses e) {
                         throw new SluiceException(
                                 400,

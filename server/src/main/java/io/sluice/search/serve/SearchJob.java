@@ -4,6 +4,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.load.QueuedJob;
 import io.sluice.load.SearchJobKind;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.runtime.Trace;
 import io.sluice.search.count.IdleThreads;
 import io.sluice.search.lucene.CancellationCheck;
@@ -172,7 +173,7 @@ final class SearchJob<T> extends QueuedJob {
         T run() throws IOException {
             try (memory) {
                 if (result.isDone()) throw new CancellationException();
-                T found = work.run(this);
+                T found = RequestWork.reportingTo(this::checkAndHold, () -> work.run(this));
                 if (evicted) throw new CancellationException();
                 return found;
             } finally {

@@ -11,6 +11,7 @@ import io.sluice.query.QueryCompiler;
 import io.sluice.query.StoppableSearcher;
 import io.sluice.query.knn.KnnCandidates;
 import io.sluice.query.limit.RequestWork;
+import io.sluice.query.limit.Strides;
 import io.sluice.write.PublishedMatches;
 import io.sluice.write.SeqNos;
 import java.io.IOException;
@@ -26,14 +27,13 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
-import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.Collector;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.SimpleCollector;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.FixedBitSet;
 
 /** Finds one query's matches in one checkpoint, up to a sequence number. */
@@ -41,14 +41,12 @@ final class MatchChooser {
     /** Its router has given up by then. */
     private static final Duration MAX_TIME = Duration.ofSeconds(30);
 
-    private static final int DOCS_BETWEEN_CHECKS = 4096;
-
     /** The answer is kept, and then encoded in a buffer that doubles and is copied. */
     private static final int COPIES = 4;
 
     private static final int SET_BYTES_PER_NUMBER = 32;
 
-    private final IndexSearcher searcher;
+    private final StoppableSearcher searcher;
     private final Supplier<List<String>> indexNames;
     private final MemoryClaim memory;
     private final long lastSeqNo;
@@ -81,7 +79,7 @@ final class MatchChooser {
             if (matches instanceof PublishedMatches.Rest rest) leaveOut(rest.listed());
             Weight weight = RequestWork.reportingTo(this::hold, () -> weigh(matches.whole(), schema));
             boolean numbered = matches instanceof PublishedMatches.OfQuery query && query.forDeletion();
-            for (LeafReaderContext segment : searcher.getLeafContexts()) collect(weight, segment, numbered);
+            RequestWork.reportingTo(this::hold, () -> collect(weight, numbered));
             Arrays.sort(found, 0, count);
             chosen = numbered || newestSeqNo < 0 ? SeqNos.of(found, count) : SeqNos.of(new long[] {newestSeqNo}, 1);
         } catch (IndexSearcher.TooManyClauses e) {
@@ -140,27 +138,35 @@ final class MatchChooser {
                 .query();
     }
 
-    private void collect(Weight weight, LeafReaderContext segment, boolean numbered) throws IOException {
-        requireTime();
-        Scorer scorer = weight.scorer(segment);
-        if (scorer == null) return;
-        Bits live = segment.reader().getLiveDocs();
-        NumericDocValues seqNos = DocValues.getNumeric(segment.reader(), MetadataFields.SEQ_NO);
-        DocIdSetIterator docs = scorer.iterator();
-        int visited = 0;
-        for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
-            if (++visited % DOCS_BETWEEN_CHECKS == 0) requireTime();
-            if ((live != null && !live.get(doc)) || !seqNos.advanceExact(doc)) continue;
-            long seqNo = seqNos.longValue();
-            if (Arrays.binarySearch(listed, seqNo) >= 0) continue;
-            if (seqNo > lastSeqNo) {
-                oldestSparedSeqNo = Math.min(oldestSparedSeqNo, seqNo);
-                continue;
-            }
-            picked.set(segment.docBase + doc);
-            newestSeqNo = Math.max(newestSeqNo, seqNo);
-            if (numbered) add(seqNo);
+    private FixedBitSet collect(Weight weight, boolean numbered) throws IOException {
+        Strides strides = searcher.strides();
+        for (LeafReaderContext segment : searcher.getLeafContexts()) {
+            NumericDocValues seqNos = DocValues.getNumeric(segment.reader(), MetadataFields.SEQ_NO);
+            Collector picker = new SimpleCollector() {
+                @Override
+                public void collect(int doc) throws IOException {
+                    if (seqNos.advanceExact(doc)) pick(segment.docBase + doc, seqNos.longValue(), numbered);
+                }
+
+                @Override
+                public ScoreMode scoreMode() {
+                    return ScoreMode.COMPLETE;
+                }
+            };
+            StoppableSearcher.score(weight, segment, segment.reader().getLiveDocs(), picker, strides);
         }
+        return picked;
+    }
+
+    private void pick(int doc, long seqNo, boolean numbered) {
+        if (Arrays.binarySearch(listed, seqNo) >= 0) return;
+        if (seqNo > lastSeqNo) {
+            oldestSparedSeqNo = Math.min(oldestSparedSeqNo, seqNo);
+            return;
+        }
+        picked.set(doc);
+        newestSeqNo = Math.max(newestSeqNo, seqNo);
+        if (numbered) add(seqNo);
     }
 
     private void add(long seqNo) {
