@@ -33,7 +33,7 @@ again would change nothing else.
 | Old, cached | 3, 2, 1 |
 | New, or the old one rebuilt | 12 at first, then 2 to 7 |
 
-So an old shard of ten million such documents would reach the 30 s of a search's timeout. That is a 503 and not a wrong answer, and a rebuild ends it.
+So an old shard of ten million such documents would reach the 30 s of a search's timeout. That is a 503 and not a wrong answer, and a rebuild ends it. Sources without the key are [no longer parsed](bugs/old-exists-parses-every-source.md).
 
 **Left as in OpenSearch.** A field with no index, no doc values and no `store` never exists. OpenSearch documents that, and answering from the source would give other hits than it does.
 

@@ -6,7 +6,10 @@ import io.sluice.index.document.StoredDocument;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.mapping.field.MappedField;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.internal.hppc.IntHashSet;
@@ -26,6 +29,9 @@ public final class UnlistedValues {
     private final @Nullable Families families;
     private final StoredDocuments sources;
 
+    /** A source that has a value has one of these texts. */
+    private final List<String> signs;
+
     /** Among the last root that was parsed and its nested objects. */
     private final IntHashSet holders = new IntHashSet();
 
@@ -37,6 +43,15 @@ public final class UnlistedValues {
         this.segment = segment;
         this.families = Descent.familiesOf(segment);
         this.sources = new StoredDocuments(segment);
+        this.signs = signsOf(schema, field);
+    }
+
+    /** The last step of a key, up to any character that JSON may spell in another way, and the escape that can spell any. */
+    private static List<String> signsOf(Schema schema, String field) {
+        List<String> signs = new ArrayList<>(List.of("\\u"));
+        for (String path : schema.sourcePaths(Objects.requireNonNull(schema.field(field))))
+            signs.add(path.substring(path.lastIndexOf('.') + 1).replaceFirst("(?s)[^\\w@-].*", ""));
+        return signs;
     }
 
     /** It answers for deleted documents too, so that a cached result also serves a view from before their deletion. */
@@ -77,6 +92,9 @@ public final class UnlistedValues {
             if (live == null || live.get(root)) throw e;
             return List.of();
         }
+        // Parsing costs several times as much as reading, and most documents that lack the name do lack the field.
+        String source = new String(document.source(), StandardCharsets.ISO_8859_1);
+        if (signs.stream().noneMatch(source::contains)) return List.of();
         return DocumentParser.parseLenient(schema, document.id(), document.source());
     }
 
