@@ -1,5 +1,6 @@
 package io.sluice.search;
 
+import io.sluice.query.limit.RequestWork;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -290,7 +291,9 @@ class CountingTest {
                 .toList();
         try {
             SearchContext task = new SearchContext(body, nowMillis, SearchContext.ANY_AGE, true, null, null);
-            return lucene.search(task, shards, Share.WHOLE, body.request().countLimit(), cancellation)
+            return RequestWork.reportingTo(
+                            cancellation::checkAndHold,
+                            () -> lucene.search(task, shards, Share.WHOLE, body.request().countLimit(), cancellation))
                     .nodeResult();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
