@@ -15,8 +15,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +55,28 @@ final class ColdFacetsTest {
     @AfterAll
     static void close() throws IOException {
         rig.close();
+    }
+
+    @Test
+    void aTermThatNoColumnHasGetsNoneOfTheDocumentsWithoutATerm(@TempDir Path root) throws IOException {
+        try (SearchRig mixed = new SearchRig(root, 1)) {
+            RigShard shard = mixed.shards.getFirst();
+            for (int id = 0; id < 20_000; id++) shard.put("" + id, id % 1_000 == 0 ? "{\"tags\": \"old\"}" : "{}");
+            mixed.publish();
+            String body = "{'size': 0, 'disabled_techniques': ['cache.results', 'cache.counts'],"
+                    + " 'aggs': {'top': {'terms': {'field': 'tags', 'size': 1}, 'aggs': {'dearest': {'max': {'field': 'price'}}}}}}";
+            for (int round = 0; round < 30; round++) mixed.node("p").search("preference=_only_local", body);
+            // So few matches are read from their file.
+            for (int id = 0; id < 4; id++) {
+                String tags = IntStream.range(20_000 * id, 20_000 * (id + 1))
+                        .mapToObj(tag -> "\"t" + tag + "\"")
+                        .collect(Collectors.joining(","));
+                shard.put("new" + id, "{\"tags\": [" + tags + "]}");
+            }
+            mixed.publish();
+            assertThat(mixed.node("p").search("preference=_only_local", body).at("/aggregations/top/buckets/0"))
+                    .isEqualTo(SearchRig.json("{'key': 'old', 'doc_count': 20, 'dearest': {'value': null}}"));
+        }
     }
 
     @ParameterizedTest

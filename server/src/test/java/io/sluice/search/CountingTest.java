@@ -1,6 +1,5 @@
 package io.sluice.search;
 
-import io.sluice.query.limit.RequestWork;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -9,6 +8,7 @@ import io.sluice.binary.Decoder;
 import io.sluice.index.ShardView;
 import io.sluice.json.Json;
 import io.sluice.memory.MemoryLedger;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.PlainSearch.Match;
 import io.sluice.search.aggregation.Output;
 import io.sluice.search.aggregation.TallyBucket;
@@ -293,7 +293,8 @@ class CountingTest {
             SearchContext task = new SearchContext(body, nowMillis, SearchContext.ANY_AGE, true, null, null);
             return RequestWork.reportingTo(
                             cancellation::checkAndHold,
-                            () -> lucene.search(task, shards, Share.WHOLE, body.request().countLimit(), cancellation))
+                            () -> lucene.search(
+                                    task, shards, Share.WHOLE, body.request().countLimit(), cancellation))
                     .nodeResult();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -125,8 +125,7 @@ class TermBuckets {
         try {
             FileCounts.merge(fromFiles, (bytes, counted) -> {
                 String term = bytes.utf8ToString();
-                long count = counted
-                        + (ids == null ? 0 : ids.counts().take(ids.dictionary().find(term)));
+                long count = counted + takeCountById(term);
                 TallyBucket bucket = buckets.get(term);
                 if (bucket != null) bucket.count += count;
                 else top.offer(term, count);
@@ -136,6 +135,13 @@ class TermBuckets {
         }
         fromFiles.clear();
         return top.finish();
+    }
+
+    /** A term that has no id must not take the count of the documents that have no term. */
+    private int takeCountById(String term) {
+        if (ids == null) return 0;
+        int id = ids.dictionary().find(term);
+        return id == TermIds.NONE ? 0 : ids.counts().take(id);
     }
 
     private long settleIds(int size, boolean lowerKeyWins) {
