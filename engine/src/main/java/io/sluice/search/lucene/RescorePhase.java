@@ -92,7 +92,6 @@ final class RescorePhase {
 
     /** It is NaN for a hit that does not match. Only a model's may be negative. */
     private static float[] secondScores(Query query, List<ShardScanner> shards, List<Hit> hits) throws IOException {
-        CancellationCheck cancellation = shards.getFirst().cancellation;
         RankerQuery ranker = RankerQuery.behind(query);
         List<FeatureValues.Hits> ranked = new ArrayList<>();
         int[] places = new int[hits.size()];
