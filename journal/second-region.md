@@ -13,7 +13,7 @@ Each followed shard has an *importer* in place of a primary. It has a term, a he
 | How does a replica know that it is under 10 s behind the leader? | A lag in the importer's head; reading the leader's head and log itself; asking the importer | It asks. A lag in a head says nothing of that head's age. Reading was the first design, but the leader's log would cross the link once for each node |
 | Is the leader's head enough? | | No. After a promotion it never changes again, and would prove an old checkpoint for ever (`BREAK_NO_PROOF_FROM_OWN_BUCKET`) |
 | Who waits for a large merge? | The follower's searches; the leader's merge | The merge, for a bounded time. Otherwise the follower would be stale while it copies the segment twice, and refuse after 10 s |
-| Is a paused follower healthy? | Red, since it refuses searches; green | Green, as a fenced index is. While it was red, no move of its copies could end, and a node could not be drained. Its lag has an alert of its own |
+| Is a paused follower healthy? | Red, since it refuses searches; green | Its copies are, as a fenced index's are. While it was red, no move of them could end, and a node could not be drained. The index was green at first, and [is now yellow](bugs/green-while-paused.md) |
 | What do pins protect? | | Only progress. The model's leader deletes an old checkpoint at any moment, and the promises hold. So a pin may expire by a rough clock |
 | Has the follower the leader's uuid? | | No. It could not be deleted and followed again while its old files wait for cleanup. A token is mapped by the peer's uuid |
 
@@ -138,6 +138,5 @@ Single seconds of the merges had up to 151 requests, which the store's burst too
 
 - A log that has to be read crosses the link once for each of the follower's writers that has shards in it. One busy index that refreshes seldom has its writer's whole log read.
 - The leader's controller keeps no part of the cap free for a follower.
-- A promotion is of one index. What the old region creates or rebuilds while it is cut off is not fenced: nobody else leads it, so a fence would leave it with no writer at all. The export refuses if an alias has moved there.
+- A promotion is of one index, and of [those that take its place](descent.md#the-duty-to-fence) in the old region. The export refuses if an alias has moved there.
 - After two forced promotions that did not see each other, the export refuses. It would need the state at the first fork, whose snapshot may be gone.
-- Both regions must write the same formats, which the next feature level must take into account.

@@ -352,6 +352,30 @@ def a_switch_keeps_unrefreshed_writes_and_versions(east, west):
 
 
 @story
+def a_paused_node_gets_the_write_after_a_switch(east, west):
+    create(east, "woken", {"refresh_interval": "30s"})
+    west.follow("woken")
+    agree(east, "woken")
+    awake = west.ok("GET", "/_cat/cluster_manager?format=json")[0]["node"]
+    sleeper = next(node for node in west.nodes() if node != awake)
+    west.ok("GET", "/woken/_doc/1", node=sleeper)
+    west.pause(sleeper)
+    try:
+        path = REPLICATION + "woken/_promote"
+        until(lambda: west.call("POST", path, node=awake)[0] == 200)
+        west.ok("PUT", "/woken/_doc/1", {"price": 999}, node=awake)
+        gets = [
+            west.in_background("GET", "/woken/_doc/1", node=sleeper) for _ in range(3)
+        ]
+    finally:
+        west.resume(sleeper)
+    for status, answer in (get.result() for get in gets):
+        if status < 500:
+            expect(answer["_source"]["price"], 999, "the price")
+    until(lambda: west.ok("GET", "/_cluster/health/woken")["status"] == "green")
+
+
+@story
 def a_fork_of_mappings_and_routing_keys(east, west):
     create(east, "fork")
     for key in "moved", "gone":
@@ -570,21 +594,24 @@ def a_rebuild_behind_a_cut_link(east, west):
     finally:
         cut_link(east, None)
     west.await_fence("cut-1")
-    file = export_is_refused(east, "cut-1", "to [cut-2], which is not fenced")
+    file = export_is_refused(east, "cut-1", "to [cut-2], whose writes would be")
+    expect(east.call("PUT", "/cut/_doc/32", {})[0], 403, "a write to the old alias")
+    saved = east.run("export", "cut-2", f"{file}.all", "--cluster", east.dir)
+    expect(saved.stdout.strip(), "22 exported", "the fenced target")
     east.export_left_behind("cut-1", file, "--this-index-only")
     lines = [json.loads(line) for line in file.read_text().splitlines()]
     expect([line["price"] for line in lines[1::2]], [30], "the export")
 
 
 @story
-def a_paused_follower_is_green_and_its_copies_move(east, west):
+def a_paused_follower_is_yellow_and_its_copies_move(east, west):
     create(east, "idle")
     west.follow("idle")
     wanted = agree(east, "idle")
     west.ok("POST", REPLICATION + "idle/_pause", {})
     until(lambda: west.call("GET", "/idle/_count")[0] == 503, what="a refusal")
     time.sleep(2)
-    expect(west.ok("GET", "/_cluster/health/idle")["status"], "green", "health")
+    expect(west.ok("GET", "/_cluster/health/idle")["status"], "yellow", "health")
     drain = f"/_nodes/{west.holders('idle', 0)[0]}/_drain"
     west.ok("POST", drain)
     try:

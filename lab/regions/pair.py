@@ -60,9 +60,9 @@ class Region(Cluster):
 class Pair:
     """`with Pair(directory, *options) as (east, west):` takes the options of `sluice up`. The logs stay."""
 
-    def __init__(self, directory, *options):
+    def __init__(self, directory, *options, kind=Region):
         self.directory, self.options = directory, options
-        self.regions = Region(directory, "east"), Region(directory, "west")
+        self.regions = kind(directory, "east"), kind(directory, "west")
         self.regions[0].other, self.regions[1].other = reversed(self.regions)
 
     def __enter__(self):
@@ -89,4 +89,4 @@ def cut_link(region, outage="blackhole"):
         side.fault("link", outage and rule)
 
 
-__all__ = ["REPLICATION", "Pair", "call", "cut_link", "source", "until"]
+__all__ = ["REPLICATION", "Pair", "Region", "call", "cut_link", "source", "until"]
