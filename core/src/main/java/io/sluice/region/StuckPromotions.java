@@ -11,7 +11,7 @@ import java.util.Map;
 
 /**
  * Gives the lead back to a leader that a planned promotion has fenced in vain, so that one region takes writes. The follower first notes that it
- * has given up, after which it can never open behind that fence. model/region-promote.pml checks this. For the controller's fibers only.
+ * has given up, after which it can never open behind that fence. model/region-give-up.pml checks this. For the controller's fibers only.
  */
 final class StuckPromotions {
     /** It counts only while the leader's catalog can be read, so a promotion outlasts a cut link. */
