@@ -44,12 +44,12 @@ public record OwedFence(
     }
 
     /** The catalog in which it is no longer owed. */
-    public Catalog settledIn(Catalog catalog) {
+    public Catalog settledIn(Catalog catalog, boolean leaderWentBack) {
         IndexMetadata index = catalog.byUuid(successor.uuid());
         if (index != null && equals(of(index, catalog))) {
             Region region = index.requireRegion();
             return catalog.with(index.with(
-                    region.with(Objects.requireNonNull(region.promotion()).asSettled())));
+                    region.with(Objects.requireNonNull(region.promotion()).asSettled(leaderWentBack))));
         }
         return catalog.with(
                 catalog.extensions().with(catalog.extensions().following().without(this)));

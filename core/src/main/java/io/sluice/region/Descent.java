@@ -26,16 +26,20 @@ final class Descent {
      */
     static @Nullable String forkOf(int shard, Imported imported, Owner owner) {
         if (!imported.hasOrigin() || owner.isTombstone()) return null;
-        CheckpointId origin = imported.origin();
-        Ancestry.Mark mark = new Ancestry.Mark(origin.number(), imported.originAuthor());
-        // Terms from below feature level 4 have no author, and only their numbers can show a fork.
-        Pointer base = owner.base().checkpoint();
-        boolean isBehind = owner.term() < origin.term()
-                || (owner.term() > origin.term() && (base == null || origin.isAfter(base.id())));
-        if (isBehind || owner.ancestry().contradicts(mark)) return wentBack("shard " + shard);
+        if (lacks(owner, imported.origin(), imported.originAuthor())) return wentBack("shard " + shard);
+        Ancestry.Mark mark = new Ancestry.Mark(imported.origin().number(), imported.originAuthor());
         return owner.ancestry().hasForgotten(mark)
                 ? "shard " + shard + " of the leader has had over " + Ancestry.AUTHORS_KEPT
                         + " primaries since this region last saw it, so it may have gone back meanwhile" + WAY_OUT
                 : null;
+    }
+
+    /** Whether the record shows that its shard's history does not have that checkpoint. */
+    static boolean lacks(Owner owner, CheckpointId checkpoint, long author) {
+        // Terms from below feature level 4 have no author, and only their numbers can show a fork.
+        Pointer base = owner.base().checkpoint();
+        return owner.term() < checkpoint.term()
+                || (owner.term() > checkpoint.term() && (base == null || checkpoint.isAfter(base.id())))
+                || owner.ancestry().contradicts(new Ancestry.Mark(checkpoint.number(), author));
     }
 }

@@ -30,7 +30,7 @@ import java.util.function.BooleanSupplier;
  */
 final class Fence {
 
-    private static final int AT_ONCE = 128;
+    static final int AT_ONCE = 128;
 
     private final NodeContext node;
     private final Requests requests;

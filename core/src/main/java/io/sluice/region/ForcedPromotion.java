@@ -1,5 +1,6 @@
 package io.sluice.region;
 
+import java.util.Objects;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
@@ -60,13 +61,20 @@ record ForcedPromotion(IndexMetadata index, List<Position> shards, List<Position
         }
         IndexMetadata named = now.withAliases(aliases);
         Region region = now.requireRegion();
+        boolean hadFollowed = shards.stream().allMatch(shard -> shard.hasOriginIn(region.era()));
         Region opening = region.opening(Region.Promotion.byForce(
-                completeAt,
-                shards.stream().allMatch(shard -> shard.hasOriginIn(region.era())),
-                namesOf(named, next.with(named))));
+                completeAt, hadFollowed, namesOf(named, next.with(named)), hadFollowed ? origins() : List.of()));
         long version = Math.max(now.mappingVersion() + 1, opening.era() << VERSION_BITS_OF_AN_ERA);
         return next.with(
                 named.with(now.definition().with(version, now.origin())).with(opening));
+    }
+
+    private List<Region.Promotion.Origin> origins() {
+        if (!Formats.atLevel(Formats.LINEAGE_LEVEL)) return List.of();
+        return shards.stream()
+                .map(shard -> Objects.requireNonNull(shard.imported()))
+                .map(had -> new Region.Promotion.Origin(had.origin().term(), had.origin().number(), had.originAuthor()))
+                .toList();
     }
 
     private void requireWhole(IndexMetadata now) {

@@ -24,9 +24,13 @@ import org.jspecify.annotations.Nullable;
  * delete them as unknown, so they are held. It opens no reader, and passes checkpoints and merges on to the importer. Thread-safe.
  */
 final class ImportFolder implements ShardStorage {
-    /** It is called on a worker thread, and the files are held until it returns. */
+    /** It is called on a worker thread. */
     interface Listener {
+        /** The files are held until it returns. */
         void onCheckpoint(CheckpointId id, CommitPoint commitPoint) throws IOException;
+
+        /** It throws if the file would take the place of another of its name. */
+        void onFile(IndexFile file);
     }
 
     private record Merge(List<IndexFile> segment, CompletableFuture<Void> admitted) {}
@@ -69,7 +73,9 @@ final class ImportFolder implements ShardStorage {
     }
 
     private synchronized void hold(IndexFile file) throws IOException {
-        if (!held.containsKey(file.name())) held.put(file.name(), own.hold(List.of(file.name())));
+        if (held.containsKey(file.name())) return;
+        listener.onFile(file);
+        held.put(file.name(), own.hold(List.of(file.name())));
     }
 
     @Override

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Stands in for a followed shard's primary. A {@link Copy} follows the leader's bucket as a replica there would, and each checkpoint that it
  * loads is published here, with the tail of the leader's log. So every file crosses the link once, however many replicas follow.
  */
-final class Importer implements Primary {
+final class Importer implements Primary, ImportFolder.Listener {
     private static final long TICK_MILLIS = 250;
 
     /** A little over the usual refresh interval, so that a tail rides with the next checkpoint unless that is late. */
@@ -140,13 +140,25 @@ final class Importer implements Primary {
                 node.fibers(),
                 storage,
                 link,
-                this::onCheckpoint,
+                this,
                 () -> IndexFile.totalLength(offered.commitPoint().files()));
         folder = opened;
         return opened;
     }
 
-    private void onCheckpoint(CheckpointId id, CommitPoint commitPoint) throws IOException {
+    /** Below feature level 4, or after a change of roles, this may be the only sign of a fork. */
+    @Override
+    public void onFile(IndexFile file) {
+        for (IndexFile own : offered.commitPoint().files()) {
+            if (!own.name().equals(file.name()) || own.equals(file)) continue;
+            String fork = Descent.wentBack("shard " + shard.number());
+            var _ = node.fibers().run(() -> importers.pause(this, Eras.of(term), fork));
+            throw new CancellationException(fork);
+        }
+    }
+
+    @Override
+    public void onCheckpoint(CheckpointId id, CommitPoint commitPoint) throws IOException {
         if (Eras.of(id.term()) >= Eras.of(term)) throw new CancellationException("the leader has begun a later era");
         Arrival skipped = arrived.getAndSet(new Arrival(id, hold(commitPoint)));
         if (skipped != null) skipped.held().release().run();

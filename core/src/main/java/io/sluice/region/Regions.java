@@ -179,6 +179,10 @@ public final class Regions {
         if (!promotion.settled())
             throw conflict("[" + source.name() + "] is still fencing [" + paired.name()
                     + "]. Send this again in a few seconds");
+        // Its files may have the names of others that the new leader has.
+        if (promotion.leaderWentBack())
+            throw conflict("[" + paired.name() + "] has lost a state that [" + source.name()
+                    + "] had from it. Save it with `sluice export` if you like, delete it, and send this again");
         if (promotion.forced() && !order.discards())
             throw conflict(
                     "[" + source.name() + "] was promoted by force, so [" + paired.name()

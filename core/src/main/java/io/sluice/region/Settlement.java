@@ -1,5 +1,10 @@
 package io.sluice.region;
 
+import java.util.stream.IntStream;
+import io.sluice.id.CheckpointId;
+import io.sluice.format.Stored;
+import io.sluice.format.Owner;
+import io.sluice.blob.Requests;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
@@ -34,7 +39,24 @@ record Settlement(NodeContext node, CatalogService catalogs, Leader leader) {
                     closed.stream().flatMap(index -> index.shardIds().stream()).toList());
             fence.awaitReaders();
         }
-        node.fibers().await(catalogs.update(owed::settledIn));
+        boolean wentBack = rival != null && hasGoneBack(owed);
+        node.fibers().await(catalogs.update(catalog -> owed.settledIn(catalog, wentBack)));
+    }
+
+    /** If its bucket was put back, all that it has lost would pass for deletes that were left behind. */
+    private boolean hasGoneBack(OwedFence owed) {
+        IndexMetadata index = catalogs.current().byUuid(owed.successor().uuid());
+        Region.Promotion promotion = index == null ? null : index.requireRegion().promotion();
+        List<Region.Promotion.Origin> origins = promotion == null ? List.of() : promotion.origins();
+        Requests requests = leader.requests();
+        return node.fibers()
+                .map(IntStream.range(0, origins.size()).boxed().toList(), Fence.AT_ONCE, shard -> {
+                    Stored<Owner> owner = Stored.owner(requests, owed.oldLeader().shard(shard));
+                    Region.Promotion.Origin had = origins.get(shard);
+                    return owner == null
+                            || Descent.lacks(owner.value(), new CheckpointId(had.term(), had.number()), had.author());
+                })
+                .contains(true);
     }
 
     /** The other region's catalog with the old leader and its heirs fenced, unless that has taken a later lead. */

@@ -60,42 +60,57 @@ final class RegionRecoveryTest {
         sim.runFor(500);
     }
 
+    /** The follower is away until the leader's numbers have passed its own. It runs {@code meanwhile} before the backup is put back. */
+    private static void putBackABackup(RegionSimulation sim, Runnable meanwhile) {
+        sim.stopJudging();
+        sim.east.killAll();
+        sim.runFor(1_000);
+        Map<String, BlobStore.Blob> backup = new TreeMap<>(sim.east.objects());
+        sim.east.restartAll();
+        awaitWrites(sim, 20);
+        meanwhile.run();
+        sim.runFor(4_000);
+        sim.west.cutLink(Integer.MAX_VALUE);
+        sim.east.killAll();
+        sim.runFor(1_000);
+        sim.east.objects().clear();
+        sim.east.objects().putAll(backup);
+        sim.east.restartAll();
+        awaitWrites(sim, 60);
+        for (String source : List.of("2", "3", "4", "5", "6")) storeScript(sim, source);
+    }
+
+    private static void storeScript(RegionSimulation sim, String source) {
+        change(sim, sim.east, catalog -> catalog.with(catalog.scripts().with("boost", source)));
+    }
+
+    private static void awaitPause(RegionSimulation sim) {
+        List<Long> had = positions(sim).stream().map(Position::lastSeqNo).toList();
+        sim.heal();
+        sim.await("the pause", () -> sim.west.role() == Region.Role.PAUSED);
+        assertThat(sim.west.index().region().reason()).contains("put back from a backup");
+        assertThat(positions(sim)).extracting(Position::lastSeqNo).isEqualTo(had);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aLeaderThatIsPutBackFromABackupPausesItsFollower(boolean hasChangedItsCatalog) throws IOException {
         try (RegionSimulation sim = following(1_000)) {
-            sim.stopJudging();
-            sim.east.killAll();
-            sim.runFor(1_000);
-            Map<String, BlobStore.Blob> backup = new TreeMap<>(sim.east.objects());
-            sim.east.restartAll();
-            awaitWrites(sim, 20);
-            if (hasChangedItsCatalog)
-                change(sim, sim.east, catalog -> catalog.with(catalog.scripts().with("boost", "1")));
-            sim.runFor(4_000);
-            Catalog before = sim.west.stored();
-            List<Long> had = positions(sim).stream().map(Position::lastSeqNo).toList();
+            putBackABackup(sim, () -> {
+                if (hasChangedItsCatalog) storeScript(sim, "1");
+            });
+            awaitPause(sim);
 
-            // The follower is away until the leader's numbers have passed its own.
-            sim.west.cutLink(Integer.MAX_VALUE);
-            sim.east.killAll();
-            sim.runFor(1_000);
-            sim.east.objects().clear();
-            sim.east.objects().putAll(backup);
-            sim.east.restartAll();
-            awaitWrites(sim, 60);
-            for (String source : List.of("2", "3", "4", "5", "6"))
-                change(sim, sim.east, catalog -> catalog.with(catalog.scripts().with("boost", source)));
-            sim.heal();
-            sim.await("the pause", () -> sim.west.role() == Region.Role.PAUSED);
-
-            assertThat(sim.west.index().region().reason()).contains("put back from a backup");
-            assertThat(positions(sim)).extracting(Position::lastSeqNo).isEqualTo(had);
-            if (hasChangedItsCatalog) assertThat(sim.west.stored().scripts()).isEqualTo(before.scripts());
+            if (hasChangedItsCatalog) assertThat(sim.west.stored().scripts().source("boost")).isEqualTo("1");
             sim.ask(sim.west, run -> run.regions.resume(INDEX, RegionSimulation.terms(run)));
             assertThat(promoteByPlan(sim)).isCompletedExceptionally();
             assertThat(sim.anyAnswers(sim.west)).isFalse();
             assertThat(sim.east.role()).isNull();
+
+            sim.promote(sim.west, true);
+            sim.await("the fence", () -> sim.west.promotion().settled());
+            assertThat(sim.west.promotion().leaderWentBack()).isTrue();
+            assertThat(sim.start(sim.east, true)).isCompletedExceptionally();
         }
     }
 

@@ -76,6 +76,7 @@ public final class LeftBehindCommand implements Callable<Integer> {
             if (!promotion.path("old_leader_fenced").asBoolean())
                 throw new IOException(
                         "the new leader is still fencing [" + index + "]. Run this again in a few seconds");
+            if (promotion.path("old_leader_went_back").asBoolean()) throw ShardDifference.wentBack(index);
             // The new leader's base then has writes that this index never had, which would look deleted or undone.
             if (fenced.path("led_by_force").asBoolean()
                     && !promotion.path("had_followed").asBoolean())

@@ -54,6 +54,10 @@ final class ShardDifference {
         }
     }
 
+    private interface Listener {
+        void accept(Version version) throws IOException;
+    }
+
     private interface Visitor {
         void visit(Version version, Map<String, RawJson> hit) throws IOException;
     }
@@ -91,7 +95,9 @@ final class ShardDifference {
         long[] inBase = isExact ? fingerprints(base, shard, _ -> {}) : new long[0];
         List<String> newer = new ArrayList<>();
         long[] inOld = fingerprints(old, shard, version -> {
-            if (isExact ? lacks(inBase, version) : version.seqNo() > lastKept) newer.add(version.id());
+            if (isExact ? !lacks(inBase, version) : version.seqNo() <= lastKept) return;
+            if (version.seqNo() <= lastKept) throw wentBack(old.index());
+            newer.add(version.id());
         });
         if (isExact && newer.isEmpty() && inOld.length == inBase.length) return;
         Map<String, Version> replaced = new TreeMap<>();
@@ -118,6 +124,11 @@ final class ShardDifference {
             }
         }
         deleted += replaced.size();
+    }
+
+    static IOException wentBack(String index) {
+        return new IOException("[" + index + "] has lost writes that the new leader had from it, as when a bucket is put back"
+                + " from a backup. A file would undo those. Save the index with `sluice export`, and replay your feed");
     }
 
     private static List<List<String>> inPages(List<String> ids) {
@@ -171,7 +182,7 @@ final class ShardDifference {
         return Arrays.binarySearch(sorted, version.fingerprint()) < 0;
     }
 
-    private static long[] fingerprints(Side side, int shard, Consumer<Version> listener)
+    private static long[] fingerprints(Side side, int shard, Listener listener)
             throws IOException, InterruptedException {
         LongStream.Builder all = LongStream.builder();
         scan(side, shard, withoutSources(side), (version, _) -> {

@@ -155,6 +155,7 @@ public record ReplicationEndpoints(
                 .put("old_leader_uuid", index.requireRegion().peer().uuid())
                 .put("had_followed", promotion.hadFollowed())
                 .put("first_term", Eras.firstTerm(index.requireRegion().era()));
+        if (promotion.leaderWentBack()) answer.put("old_leader_went_back", true);
         if (!promotion.snapshot().isEmpty()) answer.put("snapshot", promotion.snapshot());
         ArrayNode shards = answer.putArray("shards");
         for (int shard = 0; shard < promotion.lastSeqNos().size(); shard++)
