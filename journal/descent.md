@@ -52,7 +52,7 @@ A planned promotion can now lift its fence. The follower first notes that it has
 | `region-rebuild.pml` | Two rebuilds of two shards, deletions on both sides, one forced promotion | 1,200 | 5 |
 | `region-give-up.pml` | Three tries, two controllers | 19,000 | 4 |
 
-The models were written just after the first draft of the code, and changed nothing in it. `lab/regions/catalogs.py` draws changes of the catalog on real processes.
+The models were written just after the first draft of the code, and changed nothing in it. `lab/regions/catalogs.py` draws changes of the catalog on real processes. Its first eight rounds found two more faults. An alias that had moved to a clone or a restored index, which had not loaded, stayed there after a promotion, since only rebuilds were undone. A follower now notes its former aliases. And the old leader's deletions of scripts still crossed, because some rebuild's source was nearly always still being followed.
 
 The extra read in each scan of a log moved one of the simulator's schedules, which then failed for a pack that was "never cleaned up". It was 7 s old: a throttled shard was still merging 150 s after the faults. Garbage from such a merge now has its own 150 s.
 

@@ -7,6 +7,7 @@ root. It needs libfaketime. PORT is the first of 200 free ports. It exits with 3
 
 import argparse
 import random
+import re
 import sys
 import tempfile
 import threading
@@ -130,6 +131,7 @@ class Round:
             )
             kept = until(self.follower.ids, what="the new leader to answer")
             require(due <= set(kept), "complete_until is right", (answer, kept))
+            inherited = self.follower.state()
             self.change(self.leader, 3)
             self.change(self.follower, 3)
             wanted = self.follower.state()
@@ -137,20 +139,28 @@ class Round:
             cut_link(self.east, None)
         self.require_fence()
         time.sleep(4)
-        got = self.follower.state()
-        # What only the old leader has may still be followed.
-        got |= {key: None for key, value in wanted.items() if value is None}
-        require(got == wanted, "the old leader changes nothing here", (got, wanted))
+        for part, got in self.follower.state().items():
+            # Other indices still follow, so an item that the new leader has not set may become the old one's. None may go.
+            is_shared = part in self.follower.items and (
+                wanted[part] in (None, inherited[part])
+            )
+            is_theirs = is_shared and got and got == self.leader.read_item(part)
+            right = got == wanted[part] or is_theirs
+            require(right, "the old leader undoes nothing", (part, got, wanted[part]))
 
     def force(self):
-        """Promotes the index behind the alias, or else the last before it that is whole. The alias then leads there."""
-        for index in self.follower.indices_back_from(self.follower.index()):
-            path = f"{REPLICATION}{index}/_promote?force=true"
+        """Promotes the index behind the alias, or else the latest that a refusal names. The alias then leads there."""
+        left = [self.follower.index()]
+        while left:
+            path = f"{REPLICATION}{left.pop()}/_promote?force=true"
             status, answer = self.west.call("POST", path)
-            print(f"  {path}: {status} {answer}", flush=True)
+            print(f"  {path}: {status}", flush=True)
             if status == 200:
                 return answer
-        raise Broken("no index can be promoted")
+            named = re.search(r"latest of \[(.*?)]", answer["error"]["reason"])
+            if named and not left:
+                left = sorted(named[1].split(", "), key=lambda n: int(n.split("-")[1]))
+        raise Broken(f"no index can be promoted: {answer}")
 
     def require_fence(self):
         path = f"/{self.leader.alias}/_doc/late"

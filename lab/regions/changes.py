@@ -73,28 +73,23 @@ class Shop:
             sorted(h["_id"] for h in answer["hits"]["hits"]) if status == 200 else None
         )
 
-    def state(self):
-        def read(path):
-            status, answer = self.region.call("GET", path)
-            return answer if status == 200 else None
+    def read(self, path):
+        status, answer = self.region.call("GET", path)
+        return answer if status == 200 else None
 
+    def read_item(self, path):
+        return self.read(path + "?filter_path=-_version")
+
+    def state(self):
         self.region.call("POST", f"/{self.alias}/_refresh")
         parts = "*.aliases,*.mappings,*.settings.index.max_result_window"
-        definition = read(f"/{self.alias}?filter_path={parts}")
-        items = {path: read(path + "?filter_path=-_version") for path in self.items}
+        definition = self.read(f"/{self.alias}?filter_path={parts}")
+        items = {path: self.read_item(path) for path in self.items}
         return {"ids": self.ids(), "definition": definition, **items}
 
     def index(self):
         (only,) = self.ok("GET", "/_alias/" + self.alias)
         return only
-
-    def indices_back_from(self, last):
-        def number(index):
-            return int(index.rsplit("-", 1)[1])
-
-        every = self.ok("GET", f"/{self.alias}-*?expand_wildcards=all")
-        earlier = [index for index in every if number(index) <= number(last)]
-        return sorted(earlier, key=number, reverse=True)
 
     def next_name(self):
         return f"{self.alias}-{next(NUMBERS)}"

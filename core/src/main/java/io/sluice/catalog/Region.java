@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param promotion from {@link Role#OPENING} until it follows again
  * @param leaderAuthor of {@code leaderVersion}, as in the {@link Ancestry} of the leader's catalog
  * @param orphaned whether it is paused because the leader's index was deleted. It is false below feature level 4
+ * @param formerAliases those that the leader has moved from this follower to another. They are noted from feature level 4 on
  */
 public record Region(
         @Tag(1) Role role,
@@ -39,7 +40,8 @@ public record Region(
         @Tag(6) String reason,
         @Tag(7) @Nullable Promotion promotion,
         @Tag(8) long leaderAuthor,
-        @Tag(9) boolean orphaned) {
+        @Tag(9) boolean orphaned,
+        @Tag(10) List<String> formerAliases) {
     /** A follower's pin in the leader's catalog is held by this and three uuids, with slashes between: of the leader's index, the follower's, and its cluster. */
     public static final String PIN_HOLDER = "follower/";
 
@@ -90,6 +92,8 @@ public record Region(
      * @param snapshot the name of one that holds the index as a forced promotion left it, or empty
      * @param hadFollowed whether every shard had a checkpoint of the leader that it took over from
      * @param names under which clients sent the old leader its writes. They are noted by a forced promotion, from feature level 4 on
+     * @param origins likewise, until it is settled: the leader's checkpoint that each shard had, if all had one
+     * @param leaderWentBack whether the old leader, when it was fenced, had lost one of those
      */
     public record Promotion(
             @Tag(1) boolean forced,
@@ -98,21 +102,32 @@ public record Region(
             @Tag(4) boolean settled,
             @Tag(5) String snapshot,
             @Tag(6) boolean hadFollowed,
-            @Tag(7) List<String> names) {
+            @Tag(7) List<String> names,
+            @Tag(8) List<Origin> origins,
+            @Tag(9) boolean leaderWentBack) {
+        /** A checkpoint, with its author as in the {@link Ancestry} of the leader's shard. */
+        public record Origin(
+                @Tag(1) long term,
+                @Tag(2) long number,
+                @Tag(3) long author) {}
+
         public static Promotion byPlan(long completeAtMillis) {
-            return new Promotion(false, completeAtMillis, List.of(), true, "", true, List.of());
+            return new Promotion(false, completeAtMillis, List.of(), true, "", true, List.of(), List.of(), false);
         }
 
-        public static Promotion byForce(long completeAtMillis, boolean hadFollowed, List<String> names) {
-            return new Promotion(true, completeAtMillis, List.of(), false, "", hadFollowed, names);
+        public static Promotion byForce(
+                long completeAtMillis, boolean hadFollowed, List<String> names, List<Origin> origins) {
+            return new Promotion(true, completeAtMillis, List.of(), false, "", hadFollowed, names, origins, false);
         }
 
         public Promotion endingAt(List<Long> seqNos, String base) {
-            return new Promotion(forced, completeAtMillis, seqNos, settled, base, hadFollowed, names);
+            return new Promotion(
+                    forced, completeAtMillis, seqNos, settled, base, hadFollowed, names, origins, leaderWentBack);
         }
 
-        public Promotion asSettled() {
-            return new Promotion(forced, completeAtMillis, lastSeqNos, true, snapshot, hadFollowed, names);
+        public Promotion asSettled(boolean wentBack) {
+            return new Promotion(
+                    forced, completeAtMillis, lastSeqNos, true, snapshot, hadFollowed, names, List.of(), wentBack);
         }
     }
 
@@ -211,16 +226,26 @@ public record Region(
     }
 
     public static Region following(Peer leader) {
-        return new Region(Role.FOLLOWING, leader.era() + 1, leader, 0, false, "", null, Ancestry.UNKNOWN, false);
+        return new Region(
+                Role.FOLLOWING, leader.era() + 1, leader, 0, false, "", null, Ancestry.UNKNOWN, false, List.of());
     }
 
     /** An index that had no part before is given as null. */
     public static Region fenced(@Nullable Region before, Peer successor, boolean byForce) {
         String why = byForce ? BY_FORCE : "";
         return before == null
-                ? new Region(Role.FENCED, 0, successor, 0, false, why, null, Ancestry.UNKNOWN, false)
+                ? new Region(Role.FENCED, 0, successor, 0, false, why, null, Ancestry.UNKNOWN, false, List.of())
                 : new Region(
-                        Role.FENCED, before.era, successor, 0, false, why, before.promotion, Ancestry.UNKNOWN, false);
+                        Role.FENCED,
+                        before.era,
+                        successor,
+                        0,
+                        false,
+                        why,
+                        before.promotion,
+                        Ancestry.UNKNOWN,
+                        false,
+                        List.of());
     }
 
     /** A fenced index as it was before, for when its planned successor has given up. */
@@ -287,7 +312,7 @@ public record Region(
     public Region as(Role next, String why) {
         boolean givesUp = role == Role.FENCING && next != role && Formats.atLevel(Formats.LINEAGE_LEVEL);
         Peer other = givesUp ? new Peer(peer.cluster, peer.uuid, peer.name, nextEra() + 1) : peer;
-        return new Region(next, era, other, leaderVersion, filling, why, promotion, leaderAuthor, false);
+        return new Region(next, era, other, leaderVersion, filling, why, promotion, leaderAuthor, false, formerAliases);
     }
 
     /** Whether the fence in the leader's entry is that of a promotion which this follower has given up. */
@@ -310,7 +335,8 @@ public record Region(
                 why,
                 promotion,
                 leaderAuthor,
-                isNoted);
+                isNoted,
+                formerAliases);
     }
 
     public Ancestry.Mark leaderMark() {
@@ -318,19 +344,25 @@ public record Region(
     }
 
     public Region mirroring(Ancestry.Mark leader, boolean isFilling) {
-        return new Region(role, era, peer, leader.number(), isFilling, reason, promotion, leader.author(), false);
+        return new Region(
+                role, era, peer, leader.number(), isFilling, reason, promotion, leader.author(), false, formerAliases);
+    }
+
+    public Region withFormerAliases(List<String> next) {
+        return new Region(role, era, peer, leaderVersion, filling, reason, promotion, leaderAuthor, orphaned, next);
     }
 
     public Region opening(Promotion begun) {
-        return new Region(Role.OPENING, nextEra(), peer, leaderVersion, false, "", begun, Ancestry.UNKNOWN, false);
+        return new Region(
+                Role.OPENING, nextEra(), peer, leaderVersion, false, "", begun, Ancestry.UNKNOWN, false, List.of());
     }
 
     public Region leading(Promotion ended) {
-        return new Region(Role.LEADING, era, peer, leaderVersion, false, "", ended, Ancestry.UNKNOWN, false);
+        return new Region(Role.LEADING, era, peer, leaderVersion, false, "", ended, Ancestry.UNKNOWN, false, List.of());
     }
 
     Region with(Promotion next) {
-        return new Region(role, era, peer, leaderVersion, filling, reason, next, leaderAuthor, orphaned);
+        return new Region(role, era, peer, leaderVersion, filling, reason, next, leaderAuthor, orphaned, formerAliases);
     }
 
     /** Why the index takes no writes and no changes, or null if it does. */

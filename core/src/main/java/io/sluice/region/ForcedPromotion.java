@@ -1,14 +1,15 @@
 package io.sluice.region;
 
-import java.util.Objects;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.IndexOrigin;
 import io.sluice.catalog.Region;
+import io.sluice.json.Json;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -21,13 +22,28 @@ record ForcedPromotion(IndexMetadata index, List<Position> shards, List<Position
     /** Above any version that an old leader can reach while it is cut off, so that it can follow again. */
     private static final int VERSION_BITS_OF_AN_ERA = 32;
 
-    /** The followers of the indices into which its leader is being rebuilt, or has been. */
+    /** The followers that its leader is being rebuilt into, or has been, and those that have got its aliases. */
     static List<IndexMetadata> targetsOf(IndexMetadata index, Catalog own) {
-        String source = index.requireRegion().peer().uuid();
         return own.indices().values().stream()
                 .filter(other -> other.isImported()
                         && other.definition().damage() == null
-                        && other.origin().sourceUuid().equals(source))
+                        && (isMadeFrom(index, other)
+                                || !aliasesTaken(index, other).isEmpty()))
+                .toList();
+    }
+
+    private static boolean isMadeFrom(IndexMetadata index, IndexMetadata target) {
+        return target.origin().sourceUuid().equals(index.requireRegion().peer().uuid());
+    }
+
+    /** A switch takes them all, which is as much as is known below feature level 4. */
+    private static List<String> aliasesTaken(IndexMetadata index, IndexMetadata target) {
+        boolean hasSwitched = isMadeFrom(index, target) && !target.origin().branched();
+        return target.aliases()
+                .propertyStream()
+                .map(Map.Entry::getKey)
+                .filter(alias ->
+                        hasSwitched || index.requireRegion().formerAliases().contains(alias))
                 .toList();
     }
 
@@ -41,29 +57,33 @@ record ForcedPromotion(IndexMetadata index, List<Position> shards, List<Position
     Catalog begin(Catalog own) {
         IndexMetadata now = Promotions.stillAs(index, own);
         if (now == null) return own;
-        requireWhole(now);
+        requireWhole(now, own);
         Catalog next = own;
-        ObjectNode aliases = now.aliases().deepCopy();
+        ObjectNode regained = Json.object();
         long completeAt =
                 shards.stream().mapToLong(Position::completeAtMillis).min().orElseThrow();
         for (IndexMetadata target : targetsOf(now, own)) {
-            List<Position> lacking = lackingCopies(target, ofTargets);
+            List<Position> lacking = lackingDocuments(target, ofTargets);
+            List<String> taken = aliasesTaken(now, target);
             if (target.requireRegion().filling()) next = MirroredIndices.withoutUnfilled(next, target);
-            else if (!lacking.isEmpty() && !target.origin().branched()) {
-                // The switch has crossed before the copies, so here it is undone. Writes went to the target only after
-                // those.
-                aliases.setAll(target.aliases());
+            else if (!lacking.isEmpty() && !(taken.isEmpty() && target.origin().branched())) {
+                // The switch has crossed before the documents, so here it is undone. Writes went to the target only
+                // after those.
+                regained.setAll(target.aliases().deepCopy().retain(taken));
                 next = next.with(MirroredIndices.paused(
-                        target.withAliases(target.aliases().objectNode()),
-                        "[" + now.name() + "] was promoted before all of its copies had arrived in this index"));
+                        target.withAliases(target.aliases().deepCopy().remove(taken)),
+                        "[" + now.name() + "] was promoted before all of its documents had arrived in this index"));
                 for (Position shard : lacking) completeAt = Math.min(completeAt, shard.completeAtMillis());
             }
         }
-        IndexMetadata named = now.withAliases(aliases);
+        IndexMetadata named = now.withAliases(now.aliases().deepCopy().setAll(regained));
         Region region = now.requireRegion();
         boolean hadFollowed = shards.stream().allMatch(shard -> shard.hasOriginIn(region.era()));
         Region opening = region.opening(Region.Promotion.byForce(
-                completeAt, hadFollowed, namesOf(named, next.with(named)), hadFollowed ? origins() : List.of()));
+                completeAt,
+                hadFollowed,
+                namesOf(named, regained, next.with(named)),
+                hadFollowed ? origins() : List.of()));
         long version = Math.max(now.mappingVersion() + 1, opening.era() << VERSION_BITS_OF_AN_ERA);
         return next.with(
                 named.with(now.definition().with(version, now.origin())).with(opening));
@@ -73,39 +93,53 @@ record ForcedPromotion(IndexMetadata index, List<Position> shards, List<Position
         if (!Formats.atLevel(Formats.LINEAGE_LEVEL)) return List.of();
         return shards.stream()
                 .map(shard -> Objects.requireNonNull(shard.imported()))
-                .map(had -> new Region.Promotion.Origin(had.origin().term(), had.origin().number(), had.originAuthor()))
+                .map(had -> new Region.Promotion.Origin(
+                        had.origin().term(), had.origin().number(), had.originAuthor()))
                 .toList();
     }
 
-    private void requireWhole(IndexMetadata now) {
+    private void requireWhole(IndexMetadata now, Catalog own) {
         requireSwitched(now);
-        for (Position shard : shards) {
-            if (shard.imported() != null && shard.imported().blank())
-                throw Region.conflict(
-                        "shard " + shard.shard().number() + " of [" + now.name() + "] has nothing from its leader yet");
-        }
-        if (!lackingCopies(now, shards).isEmpty())
-            throw Region.conflict("[" + now.name() + "] has only a part of its documents, since the last copies of its"
-                    + " rebuild have not arrived. Promote the index that it was made from");
+        List<Position> lacking = lackingDocuments(now, shards);
+        if (lacking.isEmpty()) return;
+        List<String> earlier = own.indices().values().stream()
+                .filter(other -> other.isImported() && targetsOf(other, own).contains(now))
+                .map(IndexMetadata::name)
+                .toList();
+        throw Region.conflict((isBlank(lacking.getFirst())
+                        ? "shard " + lacking.getFirst().shard().number() + " of [" + now.name()
+                                + "] has nothing from its leader yet"
+                        : "[" + now.name()
+                                + "] has only a part of its documents, since the last copies of its rebuild have not arrived")
+                + (earlier.isEmpty() ? "" : ". Promote the latest of " + earlier + ", whose place it has taken"));
     }
 
-    private static List<Position> lackingCopies(IndexMetadata target, List<Position> positions) {
+    private static boolean isBlank(Position shard) {
+        return shard.imported() != null && shard.imported().blank();
+    }
+
+    private static List<Position> lackingDocuments(IndexMetadata target, List<Position> positions) {
         IndexOrigin.SwitchPoint point = target.origin().switchPoint();
         return positions.stream()
-                .filter(shard -> shard.shard().indexUuid().equals(target.uuid())
-                        && point != null
-                        && shard.lastSeqNo() < point.lastCopyIn(shard.shard().number()))
+                .filter(shard -> shard.shard().indexUuid().equals(target.uuid()))
+                .filter(shard -> isBlank(shard)
+                        || (point != null
+                                && shard.lastSeqNo()
+                                        < point.lastCopyIn(shard.shard().number())))
                 .toList();
     }
 
-    /** An index whose leader is known to be deleted is promoted to save its documents, and does not displace what has its names there now. */
-    private static List<String> namesOf(IndexMetadata index, Catalog own) {
+    /** An index whose leader is known to be deleted is promoted to save its documents, and does not displace what has its names there now. An alias that it regains is another matter. */
+    private static List<String> namesOf(IndexMetadata index, ObjectNode regained, Catalog own) {
         Region region = index.requireRegion();
-        if (region.orphaned() || !Formats.atLevel(Formats.LINEAGE_LEVEL)) return List.of();
+        if (!Formats.atLevel(Formats.LINEAGE_LEVEL)) return List.of();
         Stream<String> written = index.aliases()
                 .propertyStream()
                 .map(Map.Entry::getKey)
                 .filter(alias -> index.equals(own.writeIndexOf(alias)));
-        return Stream.concat(Stream.of(region.peer().name()), written).toList();
+        return (region.orphaned()
+                        ? written.filter(regained::has)
+                        : Stream.concat(Stream.of(region.peer().name()), written))
+                .toList();
     }
 }

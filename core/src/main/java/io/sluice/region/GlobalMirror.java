@@ -112,11 +112,15 @@ final class GlobalMirror {
         boolean wins = mine != other
                 ? mine.compareTo(other) > 0
                 : Region.followsAnything(theirs) && own.clusterUuid().compareTo(theirs.clusterUuid()) > 0;
-        // No index here depends on the old region, whose changes are left behind with its writes.
+        // No index here depends on the old region, whose changes are left behind with its writes. Its deletions always
+        // are.
         boolean takesOnlyNew = mine == Standing.SUCCESSOR && !imports;
         for (String key : keys) {
             boolean stays = present.containsKey(key)
-                    && (takesOnlyNew || (isContested(key) && (wins || !offered.containsKey(key))));
+                    && (takesOnlyNew
+                            || (offered.containsKey(key)
+                                    ? wins && isContested(key)
+                                    : mine == Standing.SUCCESSOR || isContested(key)));
             (stays ? kept : changed).add(key);
         }
     }

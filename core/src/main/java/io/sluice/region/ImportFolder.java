@@ -30,7 +30,7 @@ final class ImportFolder implements ShardStorage {
         void onCheckpoint(CheckpointId id, CommitPoint commitPoint) throws IOException;
 
         /** It throws if the file would take the place of another of its name. */
-        void onFile(IndexFile file);
+        default void onFile(IndexFile file) {}
     }
 
     private record Merge(List<IndexFile> segment, CompletableFuture<Void> admitted) {}

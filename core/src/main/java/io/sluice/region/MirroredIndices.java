@@ -1,6 +1,7 @@
 package io.sluice.region;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.Following;
@@ -108,7 +109,21 @@ record MirroredIndices(CatalogObject leader) {
                 next.indices().values().stream()
                         .filter(index -> isOf(index) && index.requireRegion().standsStill()),
                 index -> withoutMovedAliases(index, next));
-        return Misfits.withOneWriteIndex(own, all);
+        return Misfits.withOneWriteIndex(own, withFormerAliases(own, all));
+    }
+
+    /** The index that has an alias now may take long to load. If the leader is lost meanwhile, the one that had it must get it back. */
+    private static Catalog withFormerAliases(Catalog before, Catalog after) {
+        if (!Formats.atLevel(Formats.LINEAGE_LEVEL)) return after;
+        return changing(after, after.indicesNotIn(before).stream().filter(IndexMetadata::isImported), index -> {
+            IndexMetadata was = Objects.requireNonNullElse(before.byUuid(index.uuid()), index);
+            List<String> former = Stream.concat(index.requireRegion().formerAliases().stream(), aliasesOf(was))
+                    .distinct()
+                    .filter(alias ->
+                            !index.aliases().has(alias) && !after.byAlias(alias).isEmpty())
+                    .toList();
+            return index.with(index.requireRegion().withFormerAliases(former));
+        });
     }
 
     Catalog withoutCancelledTargets(Catalog own) {

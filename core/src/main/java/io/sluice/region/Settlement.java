@@ -1,18 +1,18 @@
 package io.sluice.region;
 
-import java.util.stream.IntStream;
-import io.sluice.id.CheckpointId;
-import io.sluice.format.Stored;
-import io.sluice.format.Owner;
 import io.sluice.blob.Requests;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.OwedFence;
 import io.sluice.catalog.Region;
+import io.sluice.format.Owner;
+import io.sluice.format.Stored;
+import io.sluice.id.CheckpointId;
 import io.sluice.replication.message.NodeContext;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** After a forced promotion both regions may lead. Once this one reaches the other, that of the earlier era is fenced. For fibers only. */
@@ -46,12 +46,14 @@ record Settlement(NodeContext node, CatalogService catalogs, Leader leader) {
     /** If its bucket was put back, all that it has lost would pass for deletes that were left behind. */
     private boolean hasGoneBack(OwedFence owed) {
         IndexMetadata index = catalogs.current().byUuid(owed.successor().uuid());
-        Region.Promotion promotion = index == null ? null : index.requireRegion().promotion();
+        Region.Promotion promotion =
+                index == null ? null : index.requireRegion().promotion();
         List<Region.Promotion.Origin> origins = promotion == null ? List.of() : promotion.origins();
         Requests requests = leader.requests();
         return node.fibers()
                 .map(IntStream.range(0, origins.size()).boxed().toList(), Fence.AT_ONCE, shard -> {
-                    Stored<Owner> owner = Stored.owner(requests, owed.oldLeader().shard(shard));
+                    Stored<Owner> owner =
+                            Stored.owner(requests, owed.oldLeader().shard(shard));
                     Region.Promotion.Origin had = origins.get(shard);
                     return owner == null
                             || Descent.lacks(owner.value(), new CheckpointId(had.term(), had.number()), had.author());

@@ -11,7 +11,6 @@ import java.lang.reflect.Proxy;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-@AtFeatureLevel(3)
 final class LeaderStoreTest {
     private static BlobStore answering(CompletableFuture<BlobStore.Blob> answer) {
         return new LeaderStore((BlobStore) Proxy.newProxyInstance(
@@ -27,6 +26,7 @@ final class LeaderStoreTest {
     }
 
     @Test
+    @AtFeatureLevel(3)
     void aLeaderAtAHigherLevelIsNotReadAndRaisesNothingHere() {
         assertThat(readHeadOf(Formats.FIRST_TAGGED).writer()).isEqualTo("node-1");
         assertThatThrownBy(() -> readHeadOf(Formats.FIRST_WITH_LINEAGE)).hasMessageContaining("higher feature level");

@@ -23,7 +23,9 @@ import io.sluice.catalog.StoredTemplates.TemplateKind;
 import io.sluice.catalog.StoredTemplates.TemplateName;
 import io.sluice.catalog.SynonymSets;
 import io.sluice.id.Ancestry;
+import io.sluice.id.CheckpointId;
 import io.sluice.json.Json;
+import io.sluice.shard.Imported;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -191,6 +193,34 @@ final class MirrorTest {
 
         assertThat(fencedBy(forced(WEST, "shop-1"), east)).containsExactly("shop-1");
         assertThat(fencedBy(forced(mirrored(WEST, east), "shop-1"), east)).isEmpty();
+    }
+
+    @Test
+    void anAliasThatHasMovedToAnIndexWhichNeverLoadedComesBackWithAPromotion() {
+        Catalog east = cluster("east").with(index("east", "shop-2", "shop"));
+        Catalog west = following(WEST, east, "shop-2");
+        IndexMetadata clone = west.indices().get("shop-2");
+        var nothing = new Imported(1, CheckpointId.NONE, List.of(), 0, -1, 0, true, 0);
+        Position blank = new Position(clone.shard(0), 1, -1, nothing, 0, false, -1, 0, 0, "", 0);
+        assertThatThrownBy(() -> new ForcedPromotion(clone, List.of(blank), List.of()).begin(west))
+                .hasMessageContaining("Promote the latest of [shop-1]");
+
+        Catalog promoted = forced(west, "shop-1", blank);
+
+        assertThat(behind("shop", promoted)).containsExactly("shop-1");
+        assertThat(regionOf(promoted, "shop-1").promotion().completeAtMillis()).isZero();
+        assertThat(fencedBy(promoted, east)).containsExactly("shop-2");
+    }
+
+    @Test
+    void anOldLeaderThatIsStillFollowedDeletesNoScriptOfTheNewOne() {
+        Catalog east = EAST.with(index("east", "other"));
+        Catalog west = forced(following(WEST, east, "other"), "shop-1");
+
+        assertThat(mirrored(west, east.with(east.scripts().without("boost"))).scripts())
+                .isEqualTo(EAST.scripts());
+        assertThat(mirrored(west, with(east, "boost", "later")).scripts().source("boost"))
+                .isEqualTo("later");
     }
 
     @Test

@@ -101,7 +101,8 @@ final class RegionRecoveryTest {
             });
             awaitPause(sim);
 
-            if (hasChangedItsCatalog) assertThat(sim.west.stored().scripts().source("boost")).isEqualTo("1");
+            if (hasChangedItsCatalog)
+                assertThat(sim.west.stored().scripts().source("boost")).isEqualTo("1");
             sim.ask(sim.west, run -> run.regions.resume(INDEX, RegionSimulation.terms(run)));
             assertThat(promoteByPlan(sim)).isCompletedExceptionally();
             assertThat(sim.anyAnswers(sim.west)).isFalse();

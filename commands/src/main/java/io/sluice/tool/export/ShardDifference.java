@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -127,8 +126,9 @@ final class ShardDifference {
     }
 
     static IOException wentBack(String index) {
-        return new IOException("[" + index + "] has lost writes that the new leader had from it, as when a bucket is put back"
-                + " from a backup. A file would undo those. Save the index with `sluice export`, and replay your feed");
+        return new IOException(
+                "[" + index + "] has lost writes that the new leader had from it, as when a bucket is put back"
+                        + " from a backup. A file would undo those. Save the index with `sluice export`, and replay your feed");
     }
 
     private static List<List<String>> inPages(List<String> ids) {
