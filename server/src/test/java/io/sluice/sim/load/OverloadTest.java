@@ -1,5 +1,6 @@
 package io.sluice.sim.load;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,25 @@ final class OverloadTest {
         assertThat(answered).isBetween(0.2, 0.8);
         assertThat(relayed).as("the share that reached any shard").isLessThan(answered + 0.05);
         assertThat(slow.routed.answeredOfAll()).isGreaterThan(0.97);
+    }
+
+    /** A known issue: an entrance hears of queues only with answers. */
+    @Test
+    void wideSearchesKeepEnteringWhileAGroupAnswersNothing() {
+        BusyCluster cluster = steady(new BusyCluster.Setting(16, 21, 200, 1, 1.2, 4));
+        BusyNode writer = cluster.someWriters(1).getFirst();
+        for (BusyNode node : Stream.concat(Stream.of(writer), cluster.matesOf(writer).stream()).toList()) {
+            node.processors.starve(300);
+            cluster.keepClientsFrom(node);
+        }
+        cluster.run(2);
+        Tally starved = cluster.run(1);
+        cluster.run(1);
+
+        assertThat(starved.catalog.answeredOfAll()).isZero();
+        assertThat(starved.catalog.failed())
+                .as("an expected failure. If it is fixed, require most to be refused and take it off the known issues")
+                .isZero();
     }
 
     private static BusyCluster steady(BusyCluster.Setting setting) {

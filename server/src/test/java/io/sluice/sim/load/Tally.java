@@ -30,6 +30,10 @@ final class Tally {
             return 1 - (double) failed / (double) Math.max(1, failed + micros.getTotalCount());
         }
 
+        long failed() {
+            return failed;
+        }
+
         long unanswered() {
             return begun - micros.getTotalCount();
         }
