@@ -198,7 +198,7 @@ final class SearchJob<T> extends QueuedJob {
 
         @Override
         public void hold(long more) {
-            if (unclaimedBytes.addAndGet(more) < CLAIMED_AT_ONCE_BYTES) return;
+            if (more == 0 || unclaimedBytes.addAndGet(more) < CLAIMED_AT_ONCE_BYTES) return;
             long bytes = unclaimedBytes.getAndSet(0);
             memory.addOrGiveWay(bytes, WAIT_FOR_A_REFUSED_JOB);
             heldBytes.addAndGet(bytes);
