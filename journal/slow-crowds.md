@@ -35,6 +35,7 @@ On a real node of two processors, 400 clients sent searches of 2.1 s for 45 s. T
 
 - A shape that had once been cheap was tried for five minutes more. A test's first calibration was cheap, so the real flood got 7 answers, and 644 cheap searches were refused. It is now 10 s, and a shape that is mostly slow has its trials in a queue of its own.
 - With such trials the crowd's newcomers took most of its share, and their wasted work counted as its pace: 11 answers and 22 time-outs. The oldest now have the largest share, and lost work does not count: 30 and 6.
+- A held search may have a lock that the oldest need, and they would then have waited until they timed out. We found that by reading, and know of no such lock. One that uses none of its turns now holds nobody back.
 
 ## Still open
 

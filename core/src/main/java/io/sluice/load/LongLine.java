@@ -12,6 +12,7 @@ final class LongLine {
     /** One that has had this many times less than an older one does not wait for it, since it may be far cheaper. */
     private static final int NEGLIGIBLE = 16;
 
+    private static final long BLOCKED_AFTER_NANOS = 100_000_000;
     private static final int COSTS_REMEMBERED = 32;
     private static final long CROWDED_FOR_NANOS = 10_000_000_000L;
     private static final double LEAST_PACE = 1.0 / 64;
@@ -118,6 +119,10 @@ final class LongLine {
         List<QueuedJob> holders = new ArrayList<>();
         for (QueuedJob job : oldestFirst) {
             if (job.state != QueuedJob.State.RUNNING && job.state != QueuedJob.State.PAUSED) continue;
+            if (isBlocked(job)) {
+                job.isHeld = true;
+                continue;
+            }
             int ahead = 0;
             for (QueuedJob older : holders) {
                 if (older.ranNanos <= NEGLIGIBLE * job.ranNanos) ahead++;
@@ -125,6 +130,16 @@ final class LongLine {
             job.isHeld = ahead >= threads;
             if (!job.isHeld && (isCrowded(now) || job.partOfTimeUsed(now) > 1.0 / 3)) holders.add(job);
         }
+    }
+
+    /** Such a job gives way, since the one that it waits for may be held. */
+    private static boolean isBlocked(QueuedJob job) {
+        if (!job.isBlocked && Math.abs(job.ranNanos - job.ranNanosWhenSeen) < BLOCKED_AFTER_NANOS) return false;
+        long cpuNanos = job.cpuNanos();
+        job.isBlocked = cpuNanos == job.cpuNanosWhenSeen;
+        job.cpuNanosWhenSeen = cpuNanos;
+        job.ranNanosWhenSeen = job.ranNanos;
+        return job.isBlocked;
     }
 
     /** A job that need wait for no other is never refused, so one that is merely too slow times out. */

@@ -35,6 +35,12 @@ public abstract class QueuedJob {
     /** Whether it runs only while no other job can, so that older ones end first. */
     boolean isHeld;
 
+    /** Whether it has had turns and not used them, as when it waits for a paused job's lock. */
+    boolean isBlocked;
+
+    long cpuNanosWhenSeen;
+    long ranNanosWhenSeen;
+
     /** Whether it was evicted only to be refused. */
     boolean isHopeless;
 

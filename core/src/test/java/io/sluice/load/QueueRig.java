@@ -35,6 +35,8 @@ final class QueueRig {
         private double spread = 1;
         private double timeoutSeconds = 30;
         private boolean givesUp;
+        private int sent;
+        private int lockOwner = -1;
 
         private Client(SearchJobKind kind, double meanMillis) {
             this.kind = kind;
@@ -72,6 +74,12 @@ final class QueueRig {
             return this;
         }
 
+        /** Its search of that number has a lock for the first half of its work, which the others need after a quarter of theirs. */
+        Client lockedBy(int number) {
+            lockOwner = number;
+            return this;
+        }
+
         int answered() {
             return took.size();
         }
@@ -89,11 +97,13 @@ final class QueueRig {
         final Client client;
         final long sentAt = now;
         final long cost;
+        final int number;
         long done;
 
         Job(Client client) {
             super(client.kind, client.caller.get());
             this.client = client;
+            this.number = client.sent++;
             this.cost = (long) (client.meanMillis * MILLI * Math.exp(client.spread * (random.nextGaussian() - 0.5)));
         }
 
@@ -140,6 +150,15 @@ final class QueueRig {
         @Override
         protected boolean wasCutShort() {
             return done < cost;
+        }
+
+        boolean waitsForLock() {
+            return client.lockOwner >= 0
+                    && number != client.lockOwner
+                    && done >= cost / 4
+                    && started.stream()
+                            .anyMatch(it ->
+                                    it.client.equals(client) && it.number == client.lockOwner && it.done < it.cost / 2);
         }
 
         void timeOut() {
@@ -201,7 +220,7 @@ final class QueueRig {
         mostStarted = Math.max(mostStarted, started.size());
         now += STEP;
         for (Job job : List.copyOf(running)) {
-            job.done += STEP;
+            if (!job.waitsForLock()) job.done += STEP;
             if (job.done < job.cost) continue;
             running.remove(job);
             started.remove(job);

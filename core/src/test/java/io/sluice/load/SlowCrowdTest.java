@@ -56,6 +56,13 @@ class SlowCrowdTest {
     }
 
     @Test
+    void theOldestDoNotHoldBackOneWhoseLockTheyWaitFor() {
+        Client crowd = slow(1_000).crowdOf(8).lockedBy(7);
+        rig.run(20);
+        assertThat(crowd.answered()).isEqualTo(8);
+    }
+
+    @Test
     void aSearchThatWaitsForNoOtherIsLeftToTimeOut() {
         Client endless = slow(60_000).crowdOf(THREADS);
         rig.run(31);

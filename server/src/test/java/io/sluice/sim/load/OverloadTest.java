@@ -1,8 +1,8 @@
 package io.sluice.sim.load;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** More searches come than can be answered, through a load balancer. Time is simulated, so each run gives the same figures. */
@@ -46,7 +46,8 @@ final class OverloadTest {
     void wideSearchesKeepEnteringWhileAGroupAnswersNothing() {
         BusyCluster cluster = steady(new BusyCluster.Setting(16, 21, 200, 1, 1.2, 4));
         BusyNode writer = cluster.someWriters(1).getFirst();
-        for (BusyNode node : Stream.concat(Stream.of(writer), cluster.matesOf(writer).stream()).toList()) {
+        for (BusyNode node : Stream.concat(Stream.of(writer), cluster.matesOf(writer).stream())
+                .toList()) {
             node.processors.starve(300);
             cluster.keepClientsFrom(node);
         }
