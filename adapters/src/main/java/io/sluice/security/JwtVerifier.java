@@ -1,5 +1,6 @@
 package io.sluice.security;
 
+import com.nimbusds.jose.proc.BadJWSException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -122,15 +123,12 @@ public final class JwtVerifier implements AutoCloseable {
                     && keys.getKeys().containsAll(known.signers()))
                 return CompletableFuture.completedFuture(known.claims());
             // The issuer may have begun to sign with a new key.
-            return inTurn(
-                            address,
-                            () -> signersOf(token, keys).isEmpty()
-                                    ? Optional.<Claims>empty()
-                                    : Optional.of(verify(trusted, token, keys)))
+            return inTurn(address, () -> verify(trusted, token, keys))
                     .thenCompose(claims -> claims.map(CompletableFuture::completedFuture)
                             .orElseGet(() -> trusted.keys()
                                     .fetchedAnew()
-                                    .thenCompose(newer -> inTurn(address, () -> verify(trusted, token, newer)))));
+                                    .thenCompose(newer -> inTurn(address, () -> verify(trusted, token, newer)
+        .orElseThrow(() -> signersOf(token, newer).isEmpty() ? refused("its key is not among the issuer's") : notSigned())))));
         });
     }
 
@@ -153,10 +151,11 @@ public final class JwtVerifier implements AutoCloseable {
         }
     }
 
-    private static Claims verify(Issuer trusted, String token, JWKSet keys) {
+    /** Empty if none of the keys has signed it. A new key may have the name of an old one, or none. */
+    private static Optional<Claims> verify(Issuer trusted, String token, JWKSet keys) {
         List<JWK> signers = signersOf(token, keys);
-        if (signers.isEmpty()) throw refused("its key is not among the issuer's");
-        JsonNode all = signedClaims(trusted, token, signers);
+        JsonNode all = signers.isEmpty() ? null : signedClaims(trusted, token, signers);
+        if (all == null) return Optional.empty();
         // The library asks only that these be named, and they may be null.
         String subject = all.path("sub").asText("");
         if (subject.isEmpty() || !all.path("exp").isNumber()) throw refused("it needs the claims [sub] and [exp]");
@@ -171,7 +170,7 @@ public final class JwtVerifier implements AutoCloseable {
                 .toList();
         var claims = new Claims(subject, Set.copyOf(roles), millisOf(all.path("exp")));
         trusted.good().put(token, new Good(claims, signers));
-        return claims;
+        return Optional.of(claims);
     }
 
     /** The cast saturates. */
@@ -179,11 +178,13 @@ public final class JwtVerifier implements AutoCloseable {
         return (long) (seconds.asDouble() * 1_000);
     }
 
-    private static JsonNode signedClaims(Issuer trusted, String token, List<JWK> signers) {
+    private static @Nullable JsonNode signedClaims(Issuer trusted, String token, List<JWK> signers) {
         try {
             SignedJWT signed = SignedJWT.parse(token);
             var _ = trusted.processor().process(signed, new JWKSecurityContext(signers));
             return Json.MAPPER.valueToTree(signed.getPayload().toJSONObject());
+        } catch (BadJWSException _) {
+            return null;
         } catch (BadJWTException e) {
             // Its signature was good, so a stranger has no say in this text.
             throw refused(String.valueOf(e.getMessage()));

@@ -126,6 +126,10 @@ final class JwtVerifierTest {
             assertThat(statusOf(signed(issuer, GOOD))).isEqualTo(200);
             served.set(other);
             assertThat(statusOf(signed(other, GOOD))).isEqualTo(200);
+            RSAKey namesake = new RSAKey.Builder(issuer).keyID(other.getKeyID()).build();
+            served.set(namesake);
+            assertThat(statusOf(signed(namesake, GOOD))).isEqualTo(200);
+            fetches.decrementAndGet();
             List<String> strangers = new ArrayList<>();
             for (int i = 0; i < 20; i++)
                 strangers.add(signed(new RSAKey.Builder(issuer).keyID("x" + i).build(), GOOD));

@@ -25,7 +25,7 @@ final class Repeats {
     static @Nullable SluiceException failureOfWhole(List<WriteRequest> writes) {
         if (writes.stream().noneMatch(WriteRequest::isUnavailable)) return null;
         if (writes.stream().anyMatch(WriteRequest::wasSaved))
-            return all(writes, WriteRequest::isVersioned)
+            return all(writes, WriteRequest::staysRefusedOnceSaved)
                     ? unavailable("some writes of this bulk failed, and any of them may have been saved."
                             + " Send it again: its versions keep each from being applied twice")
                     : null;

@@ -1,5 +1,7 @@
 package io.sluice.rest.document;
 
+import java.time.Duration;
+import io.sluice.catalog.IndexMetadata;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.access.Scope;
@@ -52,6 +54,9 @@ final class WriteRequest extends DocumentRequest {
 
     private static final long NO_SEQ_NO = -2;
     private static final long NO_TERM = 0;
+
+    /** Three of the day-long flushes of a Kafka sink. Clients give up far sooner. */
+    private static final Duration LONGEST_RETRYING = Duration.ofDays(3);
 
     /** What a URL says of an update, which its body may overrule. */
     boolean docAsUpsert;
@@ -279,6 +284,16 @@ final class WriteRequest extends DocumentRequest {
     boolean isVersioned() {
         return condition.kind() == WriteCondition.Kind.EXTERNAL
                 || (condition.kind() == WriteCondition.Kind.EXTERNAL_GTE && !condition.isUntouchedSince());
+    }
+
+    /**
+     * Whether no retry can apply it again once it is saved. Its version stops that only while a later delete's marker lasts, and
+     * {@code external_gte} would overwrite a later write of the same version.
+     */
+    boolean staysRefusedOnceSaved() {
+        return condition.kind() == WriteCondition.Kind.EXTERNAL
+                && item != null
+                && item.index().keepDeletes().compareTo(LONGEST_RETRYING) >= 0;
     }
 
     /** A delete does so only to leave the marker of an external version. */
