@@ -1,6 +1,5 @@
 package io.sluice.security;
 
-import com.nimbusds.jose.proc.BadJWSException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -13,6 +12,7 @@ import com.nimbusds.jose.jwk.JWKSelector;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.source.JWKSecurityContextJWKSet;
 import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.BadJWSException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWKSecurityContext;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
@@ -127,8 +127,13 @@ public final class JwtVerifier implements AutoCloseable {
                     .thenCompose(claims -> claims.map(CompletableFuture::completedFuture)
                             .orElseGet(() -> trusted.keys()
                                     .fetchedAnew()
-                                    .thenCompose(newer -> inTurn(address, () -> verify(trusted, token, newer)
-        .orElseThrow(() -> signersOf(token, newer).isEmpty() ? refused("its key is not among the issuer's") : notSigned())))));
+                                    .thenCompose(newer -> inTurn(
+                                            address,
+                                            () -> verify(trusted, token, newer)
+                                                    .orElseThrow(() -> signersOf(token, newer)
+                                                                    .isEmpty()
+                                                            ? refused("its key is not among the issuer's")
+                                                            : notSigned())))));
         });
     }
 

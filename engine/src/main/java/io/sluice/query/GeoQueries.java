@@ -138,7 +138,7 @@ record GeoQueries(QueryScope scope) {
         List<LatLonGeometry> rounded = parts.stream().map(Grid::rounded).toList();
         return isLeftToLucene(relation, rounded)
                 ? LatLonPoint.newGeometryQuery(name, relation, rounded.toArray(LatLonGeometry[]::new))
-                : LatLonPoint.newGeometryQuery(name, relation, new StoppableArea(rounded));
+                : LatLonPoint.newGeometryQuery(name, relation, new StoppableArea(rounded, Grid.TOLERANCE));
     }
 
     /** It has quicker queries for a box, a circle and for what contains points, and refuses what lies within a line. */

@@ -91,6 +91,25 @@ final class GeoShapesTest {
         }
     }
 
+    @Test
+    void aPlaceOnAnyBorderBelongsToItsShape() throws IOException {
+        int side = SIZE + 1;
+        rig.load(IntStream.range(0, side * side)
+                .mapToObj(n -> "{'place': [%s, %s]}".formatted(longitude(n % side), latitude(n / side)))
+                .toArray(String[]::new));
+        for (Shape asked : dice.some(150, 150, this::shape))
+            for (String relation :
+                    List.of("intersects", asked.text().contains("LINE") ? "intersects" : "within", "disjoint"))
+                assertThat(found("{'geo_shape': {'place': {'shape': '%s', 'relation': '%s'}}}"
+                                .formatted(asked.text(), relation)))
+                        .as("%s %s", relation, asked.text())
+                        .containsExactlyInAnyOrderElementsOf(IntStream.range(0, side * side)
+                                .filter(n -> asked.points().get(4 * (n % side) + 4 * (n / side) * QUARTERS)
+                                        != relation.equals("disjoint"))
+                                .mapToObj(String::valueOf)
+                                .toList());
+    }
+
     private void assertFinds(List<Shape> shapes, Shape asked, String relation, BiPredicate<BitSet, BitSet> model) {
         List<String> found =
                 found("{'geo_shape': {'area': {'shape': '%s', 'relation': '%s'}}}".formatted(asked.text(), relation));

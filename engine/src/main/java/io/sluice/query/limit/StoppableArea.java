@@ -8,23 +8,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The parts of a shape, for Lucene's queries of points. Each question about it checks in, since one may go through all its edges. Lucene
- * asks thousands as it prepares the query, and then one for each point near an edge.
+ * asks thousands as it prepares the query, and then one for each point near an edge. Rounding moves a point off a slanted
+ * border, so what is within a tolerance of the shape counts as in it.
  */
 public final class StoppableArea extends LatLonGeometry {
     private final List<LatLonGeometry> parts;
+    private final double tolerance;
 
-    public StoppableArea(List<LatLonGeometry> parts) {
+    /** @param tolerance in degrees */
+    public StoppableArea(List<LatLonGeometry> parts, double tolerance) {
+        this.tolerance = tolerance;
         this.parts = parts;
     }
 
     @Override
     protected Component2D toComponent2D() {
-        return new Checking(LatLonGeometry.create(parts.toArray(LatLonGeometry[]::new)));
+        return new Checking(LatLonGeometry.create(parts.toArray(LatLonGeometry[]::new)), tolerance);
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof StoppableArea that && parts.equals(that.parts);
+        return other instanceof StoppableArea that && parts.equals(that.parts) && tolerance == that.tolerance;
     }
 
     @Override
@@ -37,7 +41,7 @@ public final class StoppableArea extends LatLonGeometry {
         return parts.toString();
     }
 
-    private record Checking(Component2D area) implements Component2D {
+    private record Checking(Component2D area, double tolerance) implements Component2D {
         private Component2D asked() {
             RequestWork.checkIn();
             return area;
@@ -45,32 +49,32 @@ public final class StoppableArea extends LatLonGeometry {
 
         @Override
         public double getMinX() {
-            return area.getMinX();
+            return Math.max(-180, area.getMinX() - tolerance);
         }
 
         @Override
         public double getMaxX() {
-            return area.getMaxX();
+            return Math.min(180, area.getMaxX() + tolerance);
         }
 
         @Override
         public double getMinY() {
-            return area.getMinY();
+            return Math.max(-90, area.getMinY() - tolerance);
         }
 
         @Override
         public double getMaxY() {
-            return area.getMaxY();
+            return Math.min(90, area.getMaxY() + tolerance);
         }
 
         @Override
         public boolean contains(double x, double y) {
-            return asked().contains(x, y);
+            return asked().contains(x, y) || relate(x, x, y, y) != Relation.CELL_OUTSIDE_QUERY;
         }
 
         @Override
         public Relation relate(double minX, double maxX, double minY, double maxY) {
-            return asked().relate(minX, maxX, minY, maxY);
+            return asked().relate(minX - tolerance, maxX + tolerance, minY - tolerance, maxY + tolerance);
         }
 
         @Override

@@ -1,6 +1,6 @@
 package io.sluice.query.shape;
 
-import static io.sluice.query.shape.Patch.TOLERANCE;
+import static io.sluice.query.shape.Grid.TOLERANCE;
 
 import io.sluice.mapping.field.Triangulation;
 import io.sluice.query.limit.RequestWork;

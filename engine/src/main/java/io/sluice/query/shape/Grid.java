@@ -10,6 +10,9 @@ import org.apache.lucene.geo.Rectangle;
 
 /** Rounds a query's coordinates as the index has rounded the documents', so that equal ones stay equal. */
 public final class Grid {
+    /** In degrees. It is a little more than rounding to the index's grid can move a point. */
+    public static final double TOLERANCE = 1.5e-7;
+
     private Grid() {}
 
     public static LatLonGeometry rounded(LatLonGeometry part) {

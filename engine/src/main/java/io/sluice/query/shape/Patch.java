@@ -1,5 +1,7 @@
 package io.sluice.query.shape;
 
+import static io.sluice.query.shape.Grid.TOLERANCE;
+
 import io.sluice.query.limit.RequestWork;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A convex area, a line or a point, in the plane of longitudes and latitudes. */
 final class Patch {
-    /** In degrees. It is a little more than rounding to the index's grid can move a point. */
-    static final double TOLERANCE = 1.5e-7;
 
     /** What one of three corners takes on the heap. */
     static final int BYTES = 128;

@@ -67,7 +67,7 @@ final class Triangle {
 
     /** For a line, once it is widened by the tolerance. Two that lie along each other need not cross after rounding. */
     boolean meetsAsARibbon(Component2D area) {
-        double x = Patch.TOLERANCE;
+        double x = Grid.TOLERANCE;
         double y = (bx - ax) * (by - ay) > 0 ? -x : x;
         return area.intersectsTriangle(ax + x, ay + y, ax - x, ay - y, bx + x, by + y)
                 || area.intersectsTriangle(bx + x, by + y, bx - x, by - y, ax - x, ay - y);

@@ -1,7 +1,5 @@
 package io.sluice.rest.document;
 
-import java.time.Duration;
-import io.sluice.catalog.IndexMetadata;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.access.Scope;
@@ -24,6 +22,7 @@ import io.sluice.write.StoredValues;
 import io.sluice.write.WriteCondition;
 import io.sluice.write.route.WriteRouter;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

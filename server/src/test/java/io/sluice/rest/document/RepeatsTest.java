@@ -151,21 +151,26 @@ class RepeatsTest {
 
     @Test
     void aVersionedBulkFailsAsAWholeThoughSomeOfItWasSaved() {
-        assertThat(failureOfHalfSaved("7d", VERSIONED, VERSIONED_DELETE)).extracting("status").isEqualTo(503);
+        assertThat(failureOfHalfSaved("7d", VERSIONED, VERSIONED_DELETE))
+                .extracting("status")
+                .isEqualTo(503);
         assertThat(failureOfHalfSaved("7d", PLAIN, DELETE)).isNull();
     }
 
     @Test
     void butNotIfARetryCouldOutlastADeleteOrReplaceTheSameVersion() {
         assertThat(failureOfHalfSaved("60s", VERSIONED, VERSIONED_DELETE)).isNull();
-        assertThat(failureOfHalfSaved("7d", VERSIONED.replace("external", "external_gte"), VERSIONED_DELETE)).isNull();
+        assertThat(failureOfHalfSaved("7d", VERSIONED.replace("external", "external_gte"), VERSIONED_DELETE))
+                .isNull();
     }
 
     private static @Nullable SluiceException failureOfHalfSaved(String keepDeletes, String... items) {
         FakeCatalog catalog = new FakeCatalog(1, "{}");
         catalog.replaceSettings("{\"gc_deletes\": \"" + keepDeletes + "\"}");
         List<WriteRequest> writes = bulk(List.of(items), SAVED, IN_DOUBT);
-        for (WriteRequest write : writes) write.item = WriteRouter.Item.of(catalog.index(), Objects.requireNonNull(write.item).operation());
+        for (WriteRequest write : writes)
+            write.item = WriteRouter.Item.of(
+                    catalog.index(), Objects.requireNonNull(write.item).operation());
         return Repeats.failureOfWhole(writes);
     }
 
