@@ -16,6 +16,8 @@
 
 **Fix.** Once a search has 2 MB of buckets, each segment's reader goes on in a `FileCounts`. In the end they are merged in the order of their terms, with the buckets and ids so far, and only the `Contenders` become buckets. Sub-aggregations run afterwards, for those that stay. This memory counts toward the node's requests, but not toward the limit that gives a 400.
 
+The warm path had the same fault in two places, which would now have failed only once the node was warm. A search of several indices gave every term a bucket as it turned to the next index's ids. By reading, so did keeping a count that has a `missing` term. Both now go on in a `TextCounts`, at 32 bytes a term beside its text.
+
 **Cost.** Such a count is not kept for the next search. A smaller one takes the old path, with one more test for each document and each new bucket.
 
 **Tests.** `ColdFacetsTest`. `TechniquesTest` reaches the new path at 4 KB.

@@ -20,11 +20,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A bucket for each of the tags would take more than one search may. Counted from the files, they must need none. */
+/** A bucket for each of the tags would take more than one search may. They must need none, from files or from two indices' columns. */
+@Timeout(120)
 final class ColdFacetsTest {
     private static final int DOCUMENTS = 3_000;
     private static final String MISSING = "t5";
@@ -38,6 +40,8 @@ final class ColdFacetsTest {
     static void load(@TempDir Path root) throws IOException {
         rig = new SearchRig(root, 2);
         rig.replace(new RigNode("p", rig, new MemoryLedger(512 << 20)));
+        RigShard other = rig.addIndex("other", rig.catalog.index().mappings());
+        List<RigShard> shards = List.of(rig.shards.get(0), rig.shards.get(1), other);
         Random random = new Random(1);
         for (int id = 0; id < DOCUMENTS; id++) {
             Set<String> tags = new TreeSet<>();
@@ -47,8 +51,10 @@ final class ColdFacetsTest {
             for (String tag : tags.isEmpty() ? Set.of(MISSING) : tags)
                 PRICES.computeIfAbsent(tag, _ -> new LongSummaryStatistics()).accept(id);
             String listed = tags.isEmpty() ? "" : '"' + String.join("\",\"", tags) + '"';
-            rig.shards.get(id % 2).put("" + id, "{\"price\": " + id + ", \"tags\": [" + listed + "]}");
-            if (id % 1_000 == 999) rig.publish();
+            shards.get(id % shards.size()).put("" + id, "{\"price\": " + id + ", \"tags\": [" + listed + "]}");
+            if (id % 1_000 < 999) continue;
+            rig.publish();
+            other.publish();
         }
     }
 
@@ -98,17 +104,19 @@ final class ColdFacetsTest {
                 .limit(25)
                 .toList();
         String body = """
-                {'size': 0, 'disabled_techniques': '%s', 'aggs': {'top': {%s
+                {'size': 0, 'profile': true, 'disabled_techniques': '%s', 'aggs': {'top': {%s
                   'terms': {'field': 'tags', 'size': 25, 'missing': '%s', 'order': [{'_count': 'desc'}%s]}}}}""".formatted(
                         disabled,
                         withSums ? "'aggs': {'sum': {'sum': {'field': 'price'}}}," : "",
                         MISSING,
                         keys.equals("asc") ? "" : ", {'_key': 'desc'}");
 
-        // Later ones may find kept counts, or the columns of only some segments.
-        for (int round = 0; round < 3; round++) {
-            JsonNode facet =
-                    rig.node("p").search("preference=_only_local", body).at("/aggregations/top");
+        // Where columns are allowed, it goes on while they are packed, and until every shard has had them.
+        for (int round = 0, warm = 0; disabled.equals("cache.results") ? warm < 3 : round < 2; round++) {
+            JsonNode answer = rig.node("p").search("index=items,other&preference=_only_local", body);
+            List<JsonNode> plans = answer.path("profile").findValues("used");
+            if (plans.stream().allMatch(used -> used.toString().matches(".*cache.(rows|counts).*"))) warm++;
+            JsonNode facet = answer.at("/aggregations/top");
             List<String> shown = new ArrayList<>();
             long documents = facet.path("sum_other_doc_count").asLong();
             for (JsonNode bucket : facet.path("buckets")) {

@@ -3,37 +3,27 @@ package io.sluice.search.aggregation;
 import io.sluice.query.limit.RequestWork;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.function.Predicate;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
 import org.apache.lucene.internal.hppc.IntObjectHashMap;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BitSetIterator;
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Counts one segment's keywords by their ordinals in its file, for a search that meets too many to give each a bucket. It is what {@link
- * IdCounts} is for packed columns, so a facet does not fail only because its columns are not packed yet. Each segment has its terms in
- * order, so the counts of several are added up by merging them.
+ * IdCounts} is for packed columns, so a facet does not fail only because its columns are not packed yet.
  */
-final class FileCounts implements Postponed {
+final class FileCounts implements SortedCounts, Postponed {
     private static final int STEPS_BETWEEN_CHECKS = 4_096;
     private static final int BYTES_PER_HASHED = 24;
 
-    interface Visitor {
-        /** The bytes last only until it returns. */
-        void accept(BytesRef term, long count);
-    }
-
-    final KeywordColumn column;
-    final Predicate<Object> wanted;
+    private final KeywordColumn column;
+    private final Predicate<Object> wanted;
     private final LeafReaderContext segment;
     private final Scope scope;
     private final int terms;
@@ -88,53 +78,41 @@ final class FileCounts implements Postponed {
         return all.length > 0 ? all[ordinal] : few.get(ordinal);
     }
 
-    /** The documents without a term, which count for the {@code missing} one. */
-    int lacking() {
+    @Override
+    public int lacking() {
         return column.missing() == null ? 0 : countOf(terms - 1);
     }
 
-    /** Passes each term that any of them has counted, in order, with the sum of their counts. */
-    static void merge(List<FileCounts> segments, Visitor visitor) throws IOException {
-        PriorityQueue<Cursor> cursors = new PriorityQueue<>(Comparator.comparing(cursor -> cursor.term));
-        for (FileCounts counts : segments) {
-            Cursor cursor = counts.new Cursor();
-            if (cursor.next()) cursors.add(cursor);
-        }
-        BytesRefBuilder term = new BytesRefBuilder();
-        for (int seen = 0; !cursors.isEmpty(); seen++) {
-            if (seen % STEPS_BETWEEN_CHECKS == 0) RequestWork.checkIn();
-            term.copyBytes(cursors.element().term);
-            long count = 0;
-            while (!cursors.isEmpty() && cursors.element().term.bytesEquals(term.get())) {
-                Cursor cursor = cursors.remove();
-                count += cursor.count;
-                if (cursor.next()) cursors.add(cursor);
-            }
-            visitor.accept(term.get(), count);
-        }
+    @Override
+    public Predicate<Object> wanted() {
+        return wanted;
     }
 
-    private final class Cursor {
-        private final KeywordColumn.Ordinals ordinals = column.open(segment);
-        private final int[] hashed = few.keys().toArray();
-        private int place;
-        BytesRef term = new BytesRef();
-        int count;
+    @Override
+    public @Nullable String missing() {
+        return column.missing();
+    }
 
-        Cursor() throws IOException {
-            Arrays.sort(hashed);
-        }
+    @Override
+    public Cursor cursor() throws IOException {
+        KeywordColumn.Ordinals ordinals = column.open(segment);
+        int[] hashed = few.keys().toArray();
+        Arrays.sort(hashed);
+        return new Cursor() {
+            private int place;
 
-        boolean next() throws IOException {
-            while (place < Math.max(all.length, hashed.length)) {
-                int ordinal = all.length > 0 ? place++ : hashed[place++];
-                count = countOf(ordinal);
-                if (count == 0 || !ordinals.isReal(ordinal)) continue;
-                term = ordinals.bytes(ordinal);
-                return true;
+            @Override
+            boolean next() throws IOException {
+                while (place < Math.max(all.length, hashed.length)) {
+                    int ordinal = all.length > 0 ? place++ : hashed[place++];
+                    count = countOf(ordinal);
+                    if (count == 0 || !ordinals.isReal(ordinal)) continue;
+                    term = ordinals.bytes(ordinal);
+                    return true;
+                }
+                return false;
             }
-            return false;
-        }
+        };
     }
 
     @Override

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The buckets of a {@code terms} aggregation. Keywords are counted by their ids where they can be, and
  * only those that may be shown get a bucket in the end. Until then a term's documents are the sum of its bucket, its id's count and any
- * {@link FileCounts}.
+ * {@link SortedCounts}.
  */
 class TermBuckets {
     /** So many terms are decoded at once, before the workspace hears of them. */
@@ -37,7 +37,11 @@ class TermBuckets {
 
     final List<Postponed> postponed = new ArrayList<>(0);
     private final Aggregations children;
-    private final List<FileCounts> fromFiles = new ArrayList<>(0);
+    private final List<SortedCounts> bucketless = new ArrayList<>(0);
+
+    /** It is one of those. */
+    private @Nullable TextCounts byText;
+
     private @Nullable Ids ids;
     private @Nullable Restored restored;
 
@@ -70,20 +74,20 @@ class TermBuckets {
     private IdCounts countsFor(TermIds dictionary, @Nullable String missing, Predicate<Object> wanted, long documents) {
         if (ids != null
                 && (!ids.dictionary().equals(dictionary) || ids.counts().documents() + documents > Integer.MAX_VALUE))
-            settleIds(Integer.MAX_VALUE, false);
+            giveUpIds();
         if (ids == null) ids = new Ids(dictionary, missing, wanted, new IdCounts(workspace));
         return ids.counts();
     }
 
     final void addFrom(FileCounts counts) {
-        fromFiles.add(counts);
+        bucketless.add(counts);
         if (counts.hasChildren()) postponed.add(counts);
     }
 
     /** Without sub-aggregations only. False if the others cannot be taken out. */
     final boolean addAll(TermBuckets other, int sign) {
-        if (sign < 0 && !other.fromFiles.isEmpty()) return false;
-        fromFiles.addAll(other.fromFiles);
+        if (sign < 0 && !other.bucketless.isEmpty()) return false;
+        bucketless.addAll(other.bucketless);
         other.buckets.forEach((key, theirs) -> bucket(key).count += sign * theirs.count);
         Ids more = other.ids;
         if (more != null)
@@ -104,27 +108,27 @@ class TermBuckets {
     final long settle(int size, boolean lowerKeyWins) {
         RequestWork.checkIn();
         Restored common = corrected();
-        if (common == null) return settleFiles(size, lowerKeyWins) + settleIds(size, lowerKeyWins);
+        if (common == null) return settleSorted(size, lowerKeyWins) + settleIds(size, lowerKeyWins);
         restored = null;
         countsFor(common.dictionary, null, _ -> true, 0).add(common.terms.entries());
         return common.terms.rest() + settleIds(size, lowerKeyWins);
     }
 
-    /** A term that files have counted takes its id's count along, so that it wins or loses with all its documents. */
-    private long settleFiles(int size, boolean lowerKeyWins) {
-        if (fromFiles.isEmpty()) return 0;
-        Predicate<Object> wanted = fromFiles.getFirst().wanted;
-        String missing = fromFiles.getFirst().column.missing();
+    /** Each such term takes its id's count along, so that it wins or loses with all its documents. */
+    private long settleSorted(int size, boolean lowerKeyWins) {
+        if (bucketless.isEmpty()) return 0;
+        Predicate<Object> wanted = bucketless.getFirst().wanted();
+        String missing = bucketless.getFirst().missing();
         TallyBucket ofMissing = missing == null ? null : bucketIf(wanted, missing);
         if (ofMissing != null)
-            ofMissing.count += fromFiles.stream().mapToLong(FileCounts::lacking).sum();
+            ofMissing.count +=
+                    bucketless.stream().mapToLong(SortedCounts::lacking).sum();
         Contenders top = new Contenders(size, lowerKeyWins, workspace, (term, count) -> {
             TallyBucket bucket = bucketIf(wanted, term);
             if (bucket != null) bucket.count += count;
         });
         try {
-            FileCounts.merge(fromFiles, (bytes, counted) -> {
-                String term = bytes.utf8ToString();
+            SortedCounts.merge(bucketless, (term, counted) -> {
                 long count = counted + takeCountById(term);
                 TallyBucket bucket = buckets.get(term);
                 if (bucket != null) bucket.count += count;
@@ -133,7 +137,8 @@ class TermBuckets {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        fromFiles.clear();
+        bucketless.clear();
+        byText = null;
         return top.finish();
     }
 
@@ -144,7 +149,31 @@ class TermBuckets {
         return id == TermIds.NONE ? 0 : ids.counts().take(id);
     }
 
+    /** Before it is known which terms are shown. Once there are many buckets, further terms are counted by their texts. */
+    private void giveUpIds() {
+        settleIds(Integer.MAX_VALUE, false, (counted, term, documents) -> {
+            if (!workspace.isCrowded() || buckets.containsKey(term)) count(counted, term, documents);
+            else if (counted.wanted().test(term)) byText(counted).add(term, documents);
+        });
+    }
+
+    private TextCounts byText(Ids counted) {
+        if (byText == null) {
+            byText = new TextCounts(counted.wanted(), counted.missing(), workspace);
+            bucketless.add(byText);
+        }
+        return byText;
+    }
+
+    private interface Settling {
+        void count(Ids counted, String term, int documents);
+    }
+
     private long settleIds(int size, boolean lowerKeyWins) {
+        return settleIds(size, lowerKeyWins, this::count);
+    }
+
+    private long settleIds(int size, boolean lowerKeyWins, Settling settling) {
         long rest = 0;
         Ids counted = ids;
         ids = null;
@@ -168,7 +197,7 @@ class TermBuckets {
                 RequestWork.checkIn();
                 String[] terms =
                         counted.dictionary().terms(topIds.buffer, from, Math.min(topIds.size(), from + USUAL_TOP));
-                for (int i = 0; i < terms.length; i++) count(counted, terms[i], topCounts.get(from + i));
+                for (int i = 0; i < terms.length; i++) settling.count(counted, terms[i], topCounts.get(from + i));
             }
             counts.discard();
         }
@@ -188,12 +217,12 @@ class TermBuckets {
      * @param everyTermCounts whether the aggregation leaves none out
      */
     final void save(SavedBuckets.Out out, int shown, boolean everyTermCounts) {
-        if (!fromFiles.isEmpty()) {
+        Restored common = bucketless.isEmpty() ? corrected() : null;
+        if (ids != null && (ids.missing() != null || !everyTermCounts) && bucketless.isEmpty()) giveUpIds();
+        if (!bucketless.isEmpty()) {
             out.giveUp();
             return;
         }
-        Restored common = corrected();
-        if (ids != null && (ids.missing() != null || !everyTermCounts)) settleIds(Integer.MAX_VALUE, false);
         if (ids != null) {
             ids.counts().take(TermIds.NONE);
             moveToIds(ids.dictionary(), ids.counts());
@@ -227,7 +256,7 @@ class TermBuckets {
 
     /** Whether it knows the so many terms with the most documents. */
     final boolean hasTheFirst(int shown) {
-        if (restored != null && !fromFiles.isEmpty()) return false;
+        if (restored != null && !bucketless.isEmpty()) return false;
         Restored common = corrected();
         return common == null || common.terms.hasTheFirst(shown);
     }
