@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns the store's journal into events, decoding objects as docs/internals/stored-formats.md and write-formats.md say. */
 public final class StoreJournal {
     private static final int ENVELOPE_BYTES = 4;
-    private static final int FORMAT = 6;
+    private static final int FORMAT = 7;
     private static final int KIND_DELETED = 0;
     private static final int KIND_MARKER = 5;
     private static final int LARGEST_MANIFEST_BYTES = 1 << 20;
