@@ -310,7 +310,7 @@ public final class Catalog {
         // Its snapshots keep the retention that it has last had, even if that was set a moment ago.
         boolean hasScheduled =
                 holds().snapshots().stream().anyMatch(entry -> entry.metadata().contains(index.uuid()));
-        return (hasScheduled ? ScheduledSnapshot.withPresentRetentions(this) : this)
+        return (hasScheduled ? ScheduledSnapshot.beforeDeleting(index, this) : this)
                 .with(table().with(List.of(), List.of(index.name())))
                 .withRebuilds(rebuilds().stream().filter(rebuild -> !rebuild.involves(index.uuid())))
                 .withUnwanted(index.shardIds());

@@ -20,6 +20,7 @@ public record ScheduledSnapshot(
     private static final String INDEX = "index_uuid";
     private static final String EXPIRY = "expiry_time_in_millis";
     private static final String RETENTION = "retention_in_millis";
+    private static final String IF_REPLACED = "retention_if_replaced_in_millis";
     private static final String INDEX_DELETED = "index_deleted";
 
     /** Oldest first. Those that were copied here from another cluster are left out, and so never expire. */
@@ -63,6 +64,33 @@ public record ScheduledSnapshot(
             holds = snapshot.relabelled(holds, withRetention(metadata, snapshot.sinceMillis, retention));
         }
         return holds.equals(catalog.holds()) ? catalog : catalog.with(holds);
+    }
+
+    /**
+     * For the change that deletes the index. If a rebuild has replaced it, its snapshots note their retention, to which they may go
+     * back. One that has an alias again is in use, whatever was made from it.
+     */
+    static Catalog beforeDeleting(IndexMetadata index, Catalog stored) {
+        Catalog catalog = withPresentRetentions(stored);
+        if (!index.aliases().isEmpty()
+                || catalog.indices().values().stream().noneMatch(other -> other.isSwitchedFrom(index.uuid())))
+            return catalog;
+        RetentionHolds holds = catalog.holds();
+        for (ScheduledSnapshot snapshot : in(catalog)) {
+            if (!snapshot.indexUuid.equals(index.uuid())) continue;
+            ObjectNode metadata = Definition.parse(snapshot.entry.metadata());
+            metadata.withObjectProperty(SCHEDULE).put(IF_REPLACED, snapshot.retentionMillis);
+            holds = snapshot.relabelled(holds, metadata.toString());
+        }
+        return catalog.with(holds);
+    }
+
+    /** The retention that its index had, if a rebuild had replaced that when it was deleted. Otherwise its present one. */
+    public long retentionIfReplacedMillis() {
+        return Definition.parse(entry.metadata())
+                .path(SCHEDULE)
+                .path(IF_REPLACED)
+                .asLong(retentionMillis);
     }
 
     public RetentionHolds outlivingIndex(RetentionHolds holds, long nowMillis, long forMillis) {

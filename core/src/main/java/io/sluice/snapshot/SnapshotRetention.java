@@ -10,9 +10,7 @@ import io.sluice.catalog.SnapshotTimetable;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Expiry;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 
 /** Decides which scheduled snapshots go. Thread-safe, since changes of the catalog are worked out on other threads. */
@@ -52,14 +50,13 @@ final class SnapshotRetention {
         Catalog catalog = ScheduledSnapshot.withPresentRetentions(stored);
         RetentionHolds holds = catalog.holds();
         Set<String> haveNewer = new HashSet<>();
-        Map<String, Long> ofSuccessors = retentionsOfSuccessors(catalog);
+        Set<String> succeeded = withSavedSuccessors(catalog);
         for (ScheduledSnapshot snapshot : ScheduledSnapshot.in(catalog).reversed()) {
             if (snapshot.is(State.FAILED) && watchedMillis(snapshot) >= retryMillis)
                 holds = holds.without(snapshot.entry());
             if (!snapshot.is(State.SUCCESS)) continue;
             IndexMetadata index = catalog.byUuid(snapshot.indexUuid());
             boolean isLast = haveNewer.add(snapshot.indexUuid());
-            long ofSuccessor = ofSuccessors.getOrDefault(snapshot.indexUuid(), Long.MAX_VALUE);
             long since = expiry.mendedStamp(Stage.of(snapshot), snapshot.sinceMillis());
             if (since != snapshot.sinceMillis()) {
                 holds = snapshot.retainedFrom(holds, since);
@@ -71,8 +68,10 @@ final class SnapshotRetention {
                         holds,
                         Math.max(since, expiry.latestNow()),
                         Math.max(snapshot.retentionMillis(), AFTER_DELETION.toMillis()));
-            else if (snapshot.outlivesIndex() && ofSuccessor < snapshot.retentionMillis())
-                holds = snapshot.outlivingIndex(holds, snapshot.sinceMillis(), ofSuccessor);
+            else if (snapshot.outlivesIndex()
+                    && succeeded.contains(snapshot.indexUuid())
+                    && snapshot.retentionIfReplacedMillis() < snapshot.retentionMillis())
+                holds = snapshot.outlivingIndex(holds, snapshot.sinceMillis(), snapshot.retentionIfReplacedMillis());
             else if (expiry.isOlder(Stage.of(snapshot), snapshot.sinceMillis(), snapshot.retentionMillis()))
                 holds = holds.without(snapshot.entry());
         }
@@ -80,21 +79,20 @@ final class SnapshotRetention {
     }
 
     /**
-     * By the uuid of each index that a rebuild has replaced with one that has a good snapshot of its own. Deleting such an index is no
-     * mistake but the last step of an erasure, so its schedule simply goes on in its successor.
+     * The uuid of each index that a rebuild has replaced with one that has a good snapshot of its own. Deleting such an index is no
+     * mistake but the last step of an erasure, so its last snapshot needs no days beyond its own retention.
      */
-    private static Map<String, Long> retentionsOfSuccessors(Catalog catalog) {
-        Map<String, Long> retentions = new HashMap<>();
+    private static Set<String> withSavedSuccessors(Catalog catalog) {
+        Set<String> uuids = new HashSet<>();
         for (ScheduledSnapshot snapshot : ScheduledSnapshot.in(catalog)) {
             IndexMetadata index = catalog.byUuid(snapshot.indexUuid());
             if (!snapshot.is(State.SUCCESS)
                     || index == null
                     || index.definition().damage() != null) continue;
             IndexOrigin origin = index.origin();
-            if (origin.switchPoint() != null && !origin.branched())
-                retentions.merge(origin.sourceUuid(), snapshot.retentionMillis(), Math::max);
+            if (origin.switchPoint() != null && !origin.branched()) uuids.add(origin.sourceUuid());
         }
-        return retentions;
+        return uuids;
     }
 
     private static boolean mayHaveSchedule(IndexMetadata index) {

@@ -9,6 +9,7 @@ import io.sluice.catalog.IndexOrigin;
 import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Keys;
+import io.sluice.json.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -103,6 +104,32 @@ final class ScheduleSimulationTest implements SimBucket.Observer {
         assertThat(snapshotsAfter(0)).isOne();
     }
 
+    /** Its successor's retention is shorter than its own, or an alias has gone back to it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeletedIndexsLastSnapshotNeverGetsLessThanItWasPromised(boolean isInUseAgain) {
+        rig = new BackupRig(0, directory);
+        rig.bucket.observe(this);
+        recreate();
+        retain(isInUseAgain ? 1_000 : 600_000);
+        rig.world.runFor(2 * INTERVAL_MILLIS);
+        retentions.put("heir", 1_000L);
+        IndexMetadata heir =
+                scheduled(CatalogClients.index("heir", 1, 5_000, "{}").copy("heir", "heir", 0), 1_000);
+        IndexOrigin origin = heir.origin()
+                .withSource(uuid, false, List.of())
+                .with(new IndexOrigin.SwitchPoint(List.of(), List.of(), 0));
+        changeBetweenSnapshots(catalog -> {
+            IndexMetadata old = catalog.byUuid(uuid);
+            if (isInUseAgain) old = old.withAliases(Json.object().set("shop", Json.object()));
+            return catalog.with(heir.with(origin)).with(old).without(old);
+        });
+        rig.world.runFor(200_000);
+
+        assertThat(violations).isEmpty();
+        assertThat(taken.values()).anyMatch(each -> each.indexUuid().equals(uuid));
+    }
+
     /** A known issue: no running controller ever sees the clock put right, so nothing says that the stamp is too old. */
     @Test
     void aSnapshotThatIsTakenAndLeftUnderASlowClockExpiresEarly() {
@@ -150,7 +177,7 @@ final class ScheduleSimulationTest implements SimBucket.Observer {
         IndexOrigin origin = heir.origin()
                 .withSource(uuid, wasSplit, List.of())
                 .with(new IndexOrigin.SwitchPoint(List.of(), List.of(), 0));
-        changeBetweenSnapshots(catalog -> catalog.without(catalog.byUuid(uuid)).with(heir.with(origin)));
+        changeBetweenSnapshots(catalog -> catalog.with(heir.with(origin)).without(catalog.byUuid(uuid)));
         rig.world.runFor(90_000);
         assertThat(violations).isEmpty();
         rig.world.runFor(60_000);

@@ -5,6 +5,7 @@ import io.sluice.access.ApiKey;
 import io.sluice.access.KeySecret;
 import io.sluice.access.Rights;
 import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.error.SluiceException;
@@ -211,10 +212,11 @@ public final class JobRun {
         Catalog catalog = catalogs.current();
         ApiKey key = catalog.extensions().keyring().key(id);
         if (key != null) return key.cancelsJobs();
-        // A key whose jobs go on stays listed, so one that has made way was revoked. But release 0.6.0 kept none for
-        // its
-        // jobs, and a catalog from before the job may be from before its key.
-        return (!resumed || label.rights() != null) && catalog.jobIds().contains(label.id());
+        // A key whose jobs go on stays listed, so one that has made way was revoked. But release 0.6.0 keeps none for
+        // its jobs, and a catalog from before the job may be from before its key.
+        return Formats.atLevel(Formats.LINEAGE_LEVEL)
+                && (!resumed || label.rights() != null)
+                && catalog.jobIds().contains(label.id());
     }
 
     private void cancel() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.access.Rights;
 import io.sluice.access.Scope;
+import io.sluice.binary.AtFeatureLevel;
 import io.sluice.binary.UnknownFieldException;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
@@ -29,6 +30,7 @@ import io.sluice.runtime.Clock;
 import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Expiry;
 import io.sluice.runtime.Fibers;
+import io.sluice.runtime.Moment;
 import io.sluice.runtime.ThreadFibers;
 import io.sluice.sim.InstantStore;
 import io.sluice.transport.Transport;
@@ -131,6 +133,18 @@ class JobServiceTest {
         });
 
         assertThat(job.ending().get().result().path("cancelled").asBoolean()).isTrue();
+    }
+
+    @Test
+    @AtFeatureLevel(3)
+    void belowLevel4AMissingKeyCancelsNoJob() {
+        JobService.Started job = startAs("key-3fa1c2d4e5b60718", Rights.ALL, (_, run) -> {
+            Moment began = Moment.now(Clock.SYSTEM);
+            run.pauseWhile(() -> began.ageMillis() < 2_000);
+            return Json.object().put("cancelled", run.wishes().cancelled());
+        });
+
+        assertThat(job.ending().get().result().path("cancelled").asBoolean()).isFalse();
     }
 
     @Test

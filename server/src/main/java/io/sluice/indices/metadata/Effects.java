@@ -49,6 +49,15 @@ public final class Effects {
         }
     }
 
+    /** For an index that templates shape, which no catalog tells from a clone. To turn their schedule off is to change it. */
+    static void requireScheduleOfTemplates(Rights rights, Catalog catalog, IndexMetadata index) {
+        if (rights.schedules()) return;
+        Blueprint template = TemplateRules.apply(catalog.templates(), index.name(), Blueprint.EMPTY);
+        SnapshotTimetable given = timetableOf(template);
+        if (given.intervalMillis() > 0 && !timetableOf(index).equals(given))
+            new Effects(rights, catalog, catalog).requireSchedules();
+    }
+
     /** Those that only one of the two has, or that have other options in each. */
     public static NavigableSet<String> differingAliases(ObjectNode one, ObjectNode other) {
         NavigableSet<String> names = new TreeSet<>();

@@ -92,6 +92,7 @@ public final class IndexLifecycle implements IndexCreator {
                 used = draft(name, request, activeCopies, catalog.templates());
             draft.set(used);
             check.accept(used.index());
+            Effects.requireScheduleOfTemplates(terms.author().rights(), catalog, used.index());
             return add(catalog, used.index(), used.aliases());
         }));
         return editor.store(adding, terms).thenCompose(stored -> {

@@ -9,6 +9,8 @@ import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
+import io.sluice.catalog.StoredTemplates.TemplateKind;
+import io.sluice.catalog.StoredTemplates.TemplateName;
 import io.sluice.json.Json;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -50,6 +52,22 @@ final class EffectsTest {
         refused(before.with(index("a-2", HOURLY, "{}")));
         refused(rebuiltInto(index("a-2", "{}", "{}")));
         allowed(rebuiltInto(index("a-2", HOURLY, "{}")));
+    }
+
+    @Test
+    void noTeamTurnsOffTheScheduleOfATemplate() {
+        String template = "{'index_patterns':['a-*'],'settings':" + HOURLY + "}";
+        Catalog catalog = before.with(before.templates()
+                .with(
+                        new TemplateName(TemplateKind.LEGACY, "backups"),
+                        json(template).toString()));
+        Rights team = new Rights(OWN, OWN, false);
+        IndexMetadata without = index("a-2", "{'snapshot.interval':'-1'}", "{}");
+
+        Effects.requireScheduleOfTemplates(team, catalog, index("a-2", HOURLY, "{}"));
+        Effects.requireScheduleOfTemplates(Rights.ALL, catalog, without);
+        assertThatThrownBy(() -> Effects.requireScheduleOfTemplates(team, catalog, without))
+                .hasFieldOrPropertyWithValue("status", 403);
     }
 
     @Test
