@@ -1,5 +1,6 @@
 package io.sluice.node;
 
+import io.sluice.load.DiskReserve;
 import io.sluice.binary.Crc32c;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -164,8 +165,10 @@ final class ShardDisk {
         return uuid + " " + HexFormat.of().toHexDigits(Crc32c.of(uuid.getBytes(StandardCharsets.UTF_8))) + "\n";
     }
 
+    /** The ballast is part of the reserve, which the controller takes off by itself. It must not hide that the disk is exhausted. */
     long freeBytes() {
-        return shards.toFile().getUsableSpace();
+        long free = shards.toFile().getUsableSpace();
+        return DiskReserve.isExhausted(free, totalBytes()) ? free : free + ballast().toFile().length();
     }
 
     long totalBytes() {
