@@ -1,6 +1,5 @@
 package io.sluice.node;
 
-import io.sluice.load.DiskReserve;
 import io.sluice.binary.Crc32c;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -8,6 +7,7 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.KeptDefinitions;
 import io.sluice.id.ShardId;
+import io.sluice.load.DiskReserve;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -168,7 +168,9 @@ final class ShardDisk {
     /** The ballast is part of the reserve, which the controller takes off by itself. It must not hide that the disk is exhausted. */
     long freeBytes() {
         long free = shards.toFile().getUsableSpace();
-        return DiskReserve.isExhausted(free, totalBytes()) ? free : free + ballast().toFile().length();
+        return DiskReserve.isExhausted(free, totalBytes())
+                ? free
+                : free + ballast().toFile().length();
     }
 
     long totalBytes() {

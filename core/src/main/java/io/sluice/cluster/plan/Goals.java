@@ -74,10 +74,10 @@ final class Goals {
         }
         if (shard.pin == Pin.NONE)
             chosen.stream().filter(node -> !isMember(node)).forEach(borrowed::add);
-        shard.loans.removeIf(node -> !node.isFit() || shard.shuns(node) || chosen.contains(node));
+        shard.loans.removeIf(node -> !node.isFit() || shard.avoids(node) || chosen.contains(node));
         chosen.addAll(shard.loans);
         for (NodeState searcher : group.searchers) {
-            if (canKeep(searcher, shard) && !shard.shuns(searcher) && !chosen.contains(searcher)) chosen.add(searcher);
+            if (canKeep(searcher, shard) && !shard.avoids(searcher) && !chosen.contains(searcher)) chosen.add(searcher);
         }
         // The order of replicas means nothing, and changing it would send a new layout.
         chosen.subList(1, chosen.size()).sort(Comparator.comparing(node -> node.name));
@@ -88,11 +88,11 @@ final class Goals {
     private static boolean leavesNoChoice(List<NodeState> nodes, ShardState shard, NodeState primary) {
         return nodes.size() == shard.wantedReplicas + 1
                 && nodes.contains(primary)
-                && Group.count(nodes, node -> canHold(node, shard) && !shard.shuns(node)) == nodes.size();
+                && Group.count(nodes, node -> canHold(node, shard) && !shard.avoids(node)) == nodes.size();
     }
 
     private @Nullable NodeState choosePrimary(ShardState shard, boolean stayPut) {
-        Predicate<NodeState> canLead = node -> node.isFit() && !shard.shuns(node) && node.hasRoomFor(shard);
+        Predicate<NodeState> canLead = node -> node.isFit() && !shard.avoids(node) && node.hasRoomFor(shard);
         if (shard.pin == Pin.COPIES_AND_PRIMARY) {
             if (!shard.goal().isEmpty() && canLead.test(shard.goal().getFirst()))
                 return shard.goal().getFirst();
@@ -124,7 +124,7 @@ final class Goals {
 
     private @Nullable NodeState chooseReplica(ShardState shard, List<NodeState> chosen, boolean stayPut) {
         Predicate<NodeState> available = node -> !chosen.contains(node) && canHold(node, shard);
-        Comparator<NodeState> preference = Comparator.comparing(shard::shuns)
+        Comparator<NodeState> preference = Comparator.comparing(shard::avoids)
                 .thenComparing(node -> stayPut && !node.intended.contains(shard))
                 .thenComparing(node -> !isMember(node))
                 .thenComparingInt(node -> zoneMates(node, chosen))
@@ -139,7 +139,7 @@ final class Goals {
                 .thenComparing(node -> node.name);
         return Stream.of(group.members, shard.involved(), borrowed)
                 .flatMap(Collection::stream)
-                .filter(available.and(node -> !shard.shuns(node)))
+                .filter(available.and(node -> !shard.avoids(node)))
                 .min(preference)
                 .or(() -> everyNode.stream().filter(available).min(preference))
                 .orElse(null);
@@ -182,7 +182,7 @@ final class Goals {
                     || shard.goal().indexOf(from) < 1
                     || shard.goal().contains(to)
                     || shard.startsBeside(from)) continue;
-            if ((shard.wantedReplicas > 1 && from.equals(deputy)) || shard.shuns(to) || !canHold(to, shard)) continue;
+            if ((shard.wantedReplicas > 1 && from.equals(deputy)) || shard.avoids(to) || !canHold(to, shard)) continue;
             List<NodeState> goal = new ArrayList<>(shard.goal());
             goal.remove(from);
             if (zoneMates(to, goal) > zoneMates(from, goal)) continue;

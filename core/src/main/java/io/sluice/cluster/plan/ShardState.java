@@ -183,6 +183,11 @@ final class ShardState {
         return shunnedUntilMillis.containsKey(node);
     }
 
+    /** Also a full node that it is leaving, which a new controller can tell from the layout and the node's status alone. */
+    boolean avoids(NodeState node) {
+        return shuns(node) || (!goal.isEmpty() && node.isDownToReserve() && !node.intended.contains(this));
+    }
+
     void forgiveBy(long nowMillis) {
         shunnedUntilMillis.values().removeIf(until -> until <= nowMillis);
     }

@@ -228,6 +228,20 @@ class PlacementTest {
     }
 
     @Test
+    void aNewControllerDoesNotUndoAMoveOffAFullDisk() {
+        var cluster = new PlannedCluster(3, 0).index("a", 1, 0);
+        String full = cluster.layout().shards().get(FIRST).primary();
+        cluster.change(full, node -> node.freeDiskBytes = 5 * FakeReplication.SHARD_BYTES / 2);
+        for (int step = 0; cluster.layout().shards().get(FIRST).copies().size() == 1; step++) {
+            assertThat(step).isLessThan(2_000);
+            cluster.step();
+        }
+        cluster.elect(name(1), cluster.layout());
+        cluster.run(Duration.ofSeconds(30));
+        assertThat(cluster.copiesOn(full)).isEmpty();
+    }
+
+    @Test
     void sharesFollowNeed() {
         var cluster = new PlannedCluster(12, 3).index("a", 16, 3);
         cluster.run(Duration.ofSeconds(10));

@@ -66,6 +66,10 @@ public final class DiskHeadroom {
     private final AtomicLong largestSegmentBytes = new AtomicLong();
     private volatile long dataBytes;
     private volatile long markerBytes;
+
+    /** What deletes that found nothing have taken since the disk last had room. */
+    private final AtomicLong idleMarkerBytes = new AtomicLong();
+
     private volatile boolean claimedLately;
     private volatile Reading last = new Reading(new DiskSpace(0, 0), 0, 0, 0);
 
@@ -149,6 +153,7 @@ public final class DiskHeadroom {
         else if (claimedLately) read(any.folder);
         else trimBallast(read(any.folder), 0);
         claimedLately = false;
+        if (spareForWrites(last) > last.floorBytes() / 4) idleMarkerBytes.set(0);
     }
 
     private Reading read(ShardFolder folder) {
@@ -376,9 +381,12 @@ public final class DiskHeadroom {
             return last.floorBytes();
         }
 
-        /** Whether the node's delete markers have begun to take the room for rewriting, should its disk be full. */
-        public boolean hasManyMarkers() {
-            return markerBytes > floorBytes() / 2;
+        /** Counts the markers of deletes that find nothing. False once those have taken half the floor of a full disk. */
+        public boolean allowsIdleMarkers(long bytes) {
+            if (spareForWrites(last) > bytes) return true;
+            if (Math.min(idleMarkerBytes.get(), markerBytes) > floorBytes() / 2) return false;
+            idleMarkerBytes.addAndGet(bytes);
+            return true;
         }
 
         public void onTightestReplica(@Nullable ReplicaDisk replica) {

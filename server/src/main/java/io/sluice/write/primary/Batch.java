@@ -232,7 +232,15 @@ final class Batch {
                 diskBytesOfIds +=
                         DISK_BYTES_FOR_ANY_WRITE + operations.get(i).id().length();
         }
-        return diskBytesOfIds == 0 ? null : space.tryCoverDisk(diskBytes(), firstGrowing() < 0);
+        if (diskBytesOfIds == 0) return null;
+        boolean makesRoom = firstGrowing() < 0 && (findsAnyDocument() || space.allowsIdleMarkers(diskBytesOfIds));
+        return space.tryCoverDisk(diskBytes(), makesRoom);
+    }
+
+    /** A delete that finds nothing leaves a marker, and frees nothing. */
+    private boolean findsAnyDocument() {
+        return Arrays.stream(prepared, 0, length)
+                .anyMatch(decision -> decision instanceof Decision.Write write && !write.findsNothing());
     }
 
     private long diskBytes() {
@@ -254,8 +262,7 @@ final class Batch {
 
     private boolean mayGrow(int position, @Nullable Decision decision) {
         return switch (decision) {
-            // A delete that finds nothing leaves a marker, and frees nothing.
-            case Decision.Write write -> write.source() != null || (write.findsNothing() && space.hasManyMarkers());
+            case Decision.Write write -> write.source() != null;
             case Decision.Amend _, Decision.NeedsMapping _ -> true;
             case Decision.Answer _, Decision.Unfit _ -> false;
             case null -> !(operations.get(position).action() instanceof Operation.Delete);

@@ -105,8 +105,8 @@ final class ShardSpace {
             return shortage;
         }
 
-        boolean hasManyMarkers() {
-            return storage.headroom().hasManyMarkers();
+        boolean allowsIdleMarkers(long bytes) {
+            return storage.headroom().allowsIdleMarkers(bytes);
         }
 
         /** The batch keeps its room until it is published, and at least that much disk, whether or not there is any. */

@@ -88,8 +88,9 @@ final class EveryWriteOnAFullDiskTest {
                 shop.publish();
                 shop.resources.headroom().measure();
             }
-            assertThat(shop.send(0, 1, id -> delete("" + id, WriteCondition.NONE)))
+            assertThat(shop.send(-1, 1, id -> delete("" + id, WriteCondition.NONE)))
                     .isTrue();
+            assertThat(shop.live).isEmpty();
             shop.publish();
             assertThat(shop.rig.storage.storedBytes()).isLessThan(600_000);
         }
