@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Rolls a real cluster of the last release to this build, back, forward again and to the next feature level, under load.
+"""Rolls a real cluster of the last release to this build, back, forward again and to the highest feature level, under load.
 
     lab/rolling-upgrade.py OLD_LAUNCHER
 
@@ -311,14 +311,11 @@ def main(old):
             same(cluster.ok("GET", LEVEL)["level"], level, "the level")
 
         tour = Tour(cluster, len(tours), "node-1")
-        same(
-            cluster.ok("PUT", LEVEL, {"level": level + 1})["level"],
-            level + 1,
-            "the raise",
-        )
+        level = cluster.ok("GET", LEVEL)["highest_level"]
+        same(cluster.ok("PUT", LEVEL, {"level": level})["level"], level, "the raise")
         tour.end("node-2")
         tours.append(tour)
-        print(f"the level is {level + 1}", flush=True)
+        print(f"the level is {level}", flush=True)
         roll(cluster, load, SLUICE, tours)
         load.stop()
         check_all(cluster, load, tours)
