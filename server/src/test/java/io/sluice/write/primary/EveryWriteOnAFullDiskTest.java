@@ -77,6 +77,26 @@ final class EveryWriteOnAFullDiskTest {
     }
 
     @Test
+    void everyAcceptedDeleteOfADocumentIsPublished() throws IOException {
+        try (Shop shop = new Shop("disk", NEVER)) {
+            for (int first = 0; first < 4_000; first += 500) {
+                assertThat(shop.send(first, first + 500, id -> index(longId(id), "{}")))
+                        .isTrue();
+                shop.publish();
+            }
+            shop.rig.primary.requests().writer().forceMerge(1);
+            shop.publish();
+            shop.leaveFree(1_500_000);
+            for (int first = 0; first < 3_900; first += 50) {
+                shop.send(first, first + 50, id -> delete(longId(id), WriteCondition.NONE));
+                shop.publish();
+            }
+            assertThat(shop.rig.link.failures).isEmpty();
+            assertThat(shop.published()).isEqualTo(shop.live.size()).isLessThan(3_000);
+        }
+    }
+
+    @Test
     void deletesOfNothingLeaveTheRoomForRewriting() throws IOException {
         try (Shop shop = new Shop("disk", NEVER)) {
             shop.send(0, 1, shop::listing);
