@@ -25,6 +25,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [No decision rests on a listing](listings.md): every use of one, and the jobs' entries in the catalog.
 - [No beat for a client that is alone](returning-callers.md): cutting a slot when its callers are all back, and an allowance that bounds the bill.
 - [A sealed head that withholds shards](withheld-shards.md): proving the shards whose takeover has not come, with no request for each.
+- [A follower that checks its leader's descent](descent.md): telling a restored bucket from its leader's future.
 
 ## The blob store
 
@@ -59,6 +60,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Cheaper loads](cheaper-loads.md): the floor of each step, twelve changes, and a target that is still missed.
 - [Loads, and what they wait for in memory](loads-and-the-cache.md): drafting ahead, merges in batches, a leak, and short listings that still miss.
 - [Short listings: work that need not be done](short-listings.md): segments that a feed is replacing, a log that filled, and a tokenizer that did not pay.
+- [Every writer claims its room, and a file holds the claims](claims-that-hold.md): why a disk that others fill no longer fails a primary.
 
 ## Merges
 
@@ -67,6 +69,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Fetching merges ahead](fetching-merges-ahead.md): three ways to get a merged segment to replicas.
 - [Pacing the downloads of merges](pacing-downloads.md): why replicas go slowly together, and do not take turns.
 - [Stalls around a large segment](large-segments.md): what held up searches and writes during a merge of several GB.
+- [For how long a merge waits for its replicas](waiting-for-replicas.md): judging them by their present progress.
 
 ## Searching
 
@@ -130,6 +133,8 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Templates, ranges, shapes and the rarer queries](catalog-types.md): parameters that stay text, and a range in two columns.
 - [Four wrong answers that OpenSearch shares](last-gaps-in-text.md): gaps in phrases, synonyms in a match, joined terms and patterns.
 - [Languages that need a dictionary](languages.md): Chinese and decompounding, and four that are not shipped.
+- [Relating shapes exactly](relating-shapes.md): borders, overlaps and the index's grid.
+- [A crowd of slow searches](slow-crowds.md): finishing the oldest, and refusing what cannot finish.
 
 ## The API and commands
 
@@ -154,6 +159,8 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Keys for teams](access.md): keys in the catalog, what a name grants, and the cost of a check.
 - [Erasing one person](erasure.md): dictionaries that keep what merges drop.
 - [Sinks that wait out an outage](kafka-sinks.md): why a bulk can fail as a whole.
+- [An audit log that a key can neither dodge nor flood](audit-log.md): recording effects, and sharing its room among senders.
+- [Checking effects, and not requests](checking-effects.md): a scope in every lookup, and a judge of each change.
 
 ## The cluster
 
@@ -189,6 +196,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [What a node's second minute spent](second-minute.md): a drill that only busy nodes need.
 - [Why small searches cost more than in 0.5.0](standard-traffic.md): the drill, more code, and fewer wake-ups.
 - [The Helm chart](kubernetes.md): how a node learns its zone, and a test with no container.
+- [One list of rules for every change of the catalog](catalog-rules.md): whoever makes it.
 
 ## Checking and measuring
 
@@ -212,6 +220,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Measuring vector searches](vector-benchmark.md): made-up and real vectors, recall under updates, and OpenSearch's settings.
 - [Where the time goes on 300 machines](where-the-time-goes.md): each step beside its limit, from 400 to 8,000 whole-catalog searches a second.
 - [Shards of real size, at the full rate](real-size.md): one group on one machine, and eight on 32, through faults and a lost zone.
+- [What limits the peak on real machines](peak-question.md): the question, and the smallest run that answers it.
 
 ## Figures of later builds
 
@@ -323,6 +332,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A first write spent all its time waiting for a replica](bugs/first-write-waits-for-a-replica.md)
 - [Batches logged more than they had reserved](bugs/logged-more-than-reserved.md)
 - [Jobs and gets read a checkpoint that searches refused](bugs/primary-reads-overdue-checkpoint.md)
+- [A half saved bulk was repeated, and undid a delete](bugs/half-saved-bulk-was-repeated.md)
+- [A bulk's later items overtook one that its node had refused](bugs/refused-item-is-overtaken.md)
+- [A bulk of updates by a stored script got a 429 at every try](bugs/stored-script-bulk-refused-for-ever.md)
+- [A client's unseen retry of a 503 made one sale twice](bugs/unseen-retry-doubles-a-write.md)
 
 ### Jobs by query
 
@@ -379,6 +392,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [An update with large `params` outlived its node, or held up other writes](bugs/large-params-side-effects.md)
 - [One job's unreadable record stopped every deletion of an index](bugs/unreadable-job-blocks-deletion.md)
 - [A deletion on a pattern left its matches in a rebuild's target](bugs/pattern-job-leaves-target-behind.md)
+- [Jobs that waited for an overdue refresh then went without it](bugs/deletion-skips-overdue-writes.md)
+- [A job with a long query got a 429 for ever](bugs/long-query-never-fit-a-job.md)
+- [A job whose record was lost stood still for good](bugs/lost-job-record.md)
+- [A job on a pattern stopped because an unrelated index was rebuilt and deleted](bugs/pattern-job-stops-for-a-stranger.md)
 
 ### The log, merges and failover
 
@@ -421,6 +438,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A witness of many writers forgot a dead one before its takeover](bugs/witness-forgets-writer.md)
 - [A lost last slot went unnoticed if its witnesses were restarting](bugs/restarting-witness-not-heard.md)
 - [After a partition that refuses connections, writes waited twice for witnesses](bugs/partition-waits-twice-for-witnesses.md)
+- [`bytes_behind` counted what a replica already had](bugs/bytes-behind-counts-what-is-here.md)
+- [Three seconds of store errors counted for minutes](bugs/hiccup-outlives-itself.md)
+- [A large merge went ahead without a replica that had restarted](bugs/merge-ignores-returned-replica.md)
+- [On a crowded disk, a partial primary rewrote a segment that was still arriving](bugs/partial-primary-merges-from-store.md)
+- [A partial primary took no write for over a minute](bugs/partial-primary-replays-slowly.md)
+- [Prices that changed during a merge held up a refresh](bugs/prices-changed-during-a-merge.md)
+- [A lone replica that could not fetch stopped all merges, and then all writes](bugs/stuck-replica-stops-merges.md)
+- [A writer's merges stopped giving way a minute after its only replica was lost](bugs/unreplaced-replica-is-forgotten.md)
 
 ### The blob store and its cap
 
@@ -468,6 +493,15 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A restore that did not fit took a live index down](bugs/new-copy-fills-disk.md)
 - [An update made rot on the primary's disk permanent](bugs/update-keeps-damage.md)
 - [The watch over files took a failed open for damage](bugs/watch-takes-failed-open-for-damage.md)
+- [A deleted segment kept its room for minutes](bugs/deleted-segment-keeps-its-disk.md)
+- [Deletes on a nearly full disk failed the primary in a loop](bugs/deletes-fail-full-primary.md)
+- [A `_forcemerge` that could not fit was refused only after 30 s](bugs/forced-merge-without-room-waits.md)
+- [A disk that another program filled stopped gets and searches](bugs/full-disk-stops-searches.md)
+- [One small disk had writes refused while other nodes had room](bugs/full-node-keeps-its-copies.md)
+- [A large merge had writes refused on a nearly full disk](bugs/merge-refuses-writes.md)
+- [A loss of power in a download was blamed on the bucket](bugs/power-loss-blamed-the-bucket.md)
+- [A copy that returned to a few old files filled its disk](bugs/returning-copy-fills-disk.md)
+- [A rewind that did not fit filled the disk, again and again](bugs/rewind-fills-disk.md)
 
 ### Snapshots and restores
 
@@ -493,6 +527,12 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A restore of a damaged snapshot never answered](bugs/restore-waits-for-ever.md)
 - [Deleting `*,-monthly-*` also deleted the snapshots that it excluded](bugs/snapshot-exclusion-ignored.md)
 - [A restore brought back no template](bugs/snapshot-loses-global-state.md)
+- [A node founded a cluster on a backup, and cleaned it up](bugs/backup-founds-cluster.md)
+- [A retention of `1M` deleted snapshots after a minute](bugs/months-read-as-minutes.md)
+- [A deleted index's last snapshot took its successor's retention](bugs/replaced-index-loses-last-snapshot.md)
+- [A restore left a script and a search template under one id](bugs/restore-keeps-script-of-same-id.md)
+- [A deletion under a slow clock cost the index its last snapshot](bugs/slow-clock-expires-last-snapshot.md)
+- [Scheduled snapshots ended each controller in turn](bugs/snapshots-copied-every-set.md)
 
 ### Scripts
 
@@ -521,6 +561,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A history that began under a fast clock refused every rewind](bugs/history-begins-tomorrow.md)
 - [One bad bit deleted a shard's whole history, and a refused list stopped its failover](bugs/damaged-history-is-deleted.md)
 - [A clone whose node had died came after its deletion](bugs/resumed-clone-comes-late.md)
+- [A rewind lacked writes after a brief step of the clock, and did not say so](bugs/clock-step-inside-a-chapter.md)
+- [A primary that passed to a node whose clock had stepped ahead deleted its history](bugs/new-term-forgets-the-clock.md)
+- [A repeated rewind did not find its task through a node whose clock was ahead](bugs/repeated-rewind-goes-by-clock.md)
+- [A rewind lost its `clock_went_back` when its node died](bugs/resumed-rewind-forgets-clock-warning.md)
 
 ### Rebuilds
 
@@ -552,6 +596,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A split whose target needed over 10 s tried for ever](bugs/slow-split-tries-for-ever.md)
 - [`_seq_no` had gaps in a rebuild's source after the switch](bugs/seq-no-gaps-after-a-switch.md)
 - [A rebuild's markers shared their names with users' ids](bugs/markers-among-ids.md)
+- [A half-filled target stayed open if its definition was damaged when its rebuild ended](bugs/damaged-target-stays-open.md)
+- [A rebuild did not give an index of 0.3.0 the newer types](bugs/rebuild-keeps-old-edition.md)
+- [A rebuild or rewind made an index whose set of synonyms did not exist](bugs/rebuild-names-missing-set.md)
 
 ### The catalog and aliases
 
@@ -585,6 +632,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A node could go by a catalog that lacked an acknowledged change](bugs/change-missed-a-node.md)
 - [A refresh succeeded without a live node that it could not tell](bugs/refresh-gives-up-on-a-live-node.md)
 - [A process confirmed a change of the catalog for its namesake](bugs/namesake-confirms-a-change.md)
+- [An older catalog that was put back erased what came after it](bugs/older-catalog-erases-later-indices.md)
 
 ### Membership and the controller
 
@@ -653,6 +701,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A node on a clone of a machine's memory served beside its original](bugs/memory-clone-passes-for-a-restart.md)
 - [A lost key of the roll passed for one that had never existed](bugs/lost-roll-key-passes-for-new.md)
 - [A controller that was cut off went on giving orders](bugs/outnumbered-controller-gives-orders.md)
+- [One failing key of the roll kept a new cluster from starting](bugs/failing-roll-key-stops-first-start.md)
 
 ### Orders, drains and moves
 
@@ -731,6 +780,13 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A text missed itself if two lists of synonyms shared one of its words](bugs/two-synonym-lists-share-a-word.md)
 - [Analysis that yields little stopped a shard for minutes](bugs/uncounted-analysis-stalls-writes.md)
 - [Wide unfinished phrases, each also searched as indexed, ended a node](bugs/wide-own-phrases-end-node.md)
+- [Neither of two unusable synonym rules could be deleted](bugs/bad-rule-cannot-be-deleted.md)
+- [A byte order mark made a comment a rule](bugs/byte-order-mark-made-a-comment-a-rule.md)
+- [A set of synonyms could be deleted while the definition that named it was damaged](bugs/damaged-index-loses-its-synonyms.md)
+- [A decompounder dropped the synonyms of compounds](bugs/decompounder-dropped-synonyms.md)
+- [A synonym rule took effect after its deletion had answered 404](bugs/deleted-synonym-rule-comes-back.md)
+- [A synonym ended before its shingle began](bugs/synonym-ended-before-its-shingle.md)
+- [A set of synonyms that an index template named could be deleted](bugs/template-loses-its-synonyms.md)
 
 ### Queries
 
@@ -768,6 +824,20 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A fuzzy text was refused for clauses that only repeat](bugs/repeated-fuzzy-words-refused.md)
 - [A search of all fields left out completions](bugs/all-fields-skip-completions.md)
 - [A normalizer took each piece of a pattern for a whole value](bugs/patterns-normalized-in-pieces.md)
+- [A polygon across the date line was indexed as its opposite](bugs/date-line-polygon-as-its-opposite.md)
+- [A range of days did not contain itself](bugs/days-did-not-contain-themselves.md)
+- [`distance_feature` misread its origin](bugs/distance-feature-misread-its-origin.md)
+- [Twelve levels of "three of these six" kept a core for good](bugs/nested-minimums-never-end.md)
+- [`exists` in an old index parsed every source that lacked the field](bugs/old-exists-parses-every-source.md)
+- [One polygon stopped its shard](bugs/one-polygon-stops-shard.md)
+- [A place on a slanted border was missed](bugs/places-missed-slanted-borders.md)
+- [A prefix that ignored case found less](bugs/prefix-ignoring-case-found-less.md)
+- [A range ignored its index's `coerce`](bugs/range-ignored-coerce.md)
+- [Shapes missed their own borders, and a second area hid the first](bugs/shapes-miss-their-borders.md)
+- [Shapes met because two sides lay on one line](bugs/sides-on-one-line-met.md)
+- [`terms_set` refused a stored script](bugs/terms-set-refused-a-stored-script.md)
+- [A box with its south first had nothing in it, so a deletion removed what was inside](bugs/upside-down-box.md)
+- [`ignore_malformed` skipped valid shapes, and `fields` showed skipped ones](bugs/valid-shape-skipped-as-malformed.md)
 
 ### Searching
 
@@ -811,6 +881,19 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Hits that were fetched in a second round had no `matched_queries`](bugs/named-queries-lost-in-fetch.md)
 - [A crowd of slow searches timed out, and got no quick 429](bugs/slow-crowd-times-out.md)
 - [A refusal of a search could be garbled](bugs/busy-node-garbled-reason.md)
+- [An early-stopped model was scored with all its trees](bugs/early-stopped-model.md)
+- [An ordinary search could wait for as long as a flood of slow ones lasted](bugs/evicted-search-never-starts.md)
+- [Below feature level 3, a get with `realtime=false` ignored its token](bugs/get-ignores-its-token.md)
+- [LightGBM took another branch on a logged value than the stored model did](bugs/logged-value-is-not-the-scored-one.md)
+- [Some older answers did not say that they were old](bugs/older-answers-hide-their-age.md)
+- [`_rank_eval` scored 0 for a search without stored fields](bugs/rank-eval-without-ids.md)
+- [Many kinds of search went on for seconds after they were cancelled](bugs/searches-outlive-their-timeout.md)
+- [A crowd of slow searches all timed out together](bugs/slow-crowd-gets-no-answers.md)
+- [A template inside its limits held a thread for minutes](bugs/template-never-ends.md)
+- [Three tags of templates were misread](bugs/template-tags-misread.md)
+- [A model without names read the wrong features](bugs/unnamed-columns-read-wrong-features.md)
+- [A withdrawn limit on staleness came back after a loss of power](bugs/withdrawn-staleness-came-back.md)
+- [Under `refresh_interval: -1`, a stuck primary's copies hid a write for ever](bugs/write-never-due.md)
 
 ### Aggregations
 
@@ -826,6 +909,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [`terms` and `cardinality` merged -0.0 with 0.0](bugs/negative-zero.md)
 - [A kept count's correction lowered `sum_other_doc_count`](bugs/unwanted-term-corrected.md)
 - [A `composite` over two types of one field never ended, or showed counts as `true`](bugs/composite-keys-of-two-types.md)
+- [A facet got a 400 while its node was cold](bugs/cold-facet-got-a-400.md)
+- [A facet gave one term the documents that had none](bugs/cold-term-takes-documents-without-one.md)
 
 ### Scrolls, points in time and paging
 
@@ -897,6 +982,16 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Small segments of a wide index filled the heap](bugs/wide-segments-end-node.md)
 - [Requests under way made a copy fail to open](bugs/requests-fail-a-copy.md)
 - [A small heap refused a client's default bulk of deletes](bugs/small-heap-refuses-default-bulk.md)
+- [Requests held models, sets and templates that nothing counted](bugs/attachments-held-uncounted.md)
+- [Forty sellers and a blocklist ended a node](bugs/each-lead-opened-every-clause.md)
+- [A model with an eighth of the allowed leaves got a 413](bugs/large-model-gets-413.md)
+- [A query of 25 terms in 24 levels ended its node](bugs/layered-boosts-end-node.md)
+- [Primaries and a dictionary were outside the ledger](bugs/primaries-outside-the-ledger.md)
+- [One list of ids over many indices ended a node](bugs/queries-compiled-for-each-index.md)
+- [A feed with a wrong date format ended a node, and again at each start](bugs/receipts-fill-the-heap.md)
+- [A thousand deletes in each of a thousand shards ended a node](bugs/recent-markers-fill-the-heap.md)
+- [Searches by detailed shapes ended a node, or outlived their time-outs](bugs/shape-searches-unmetered.md)
+- [A set of synonyms ended every node, and again after each restart](bugs/synonyms-end-nodes-for-good.md)
 
 ### HTTP and clients
 
@@ -919,6 +1014,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A 414 or 431 had no error body](bugs/unreadable-request-empty-error.md)
 - [Too many trailers, or a bad chunk, got no answer](bugs/unreadable-trailers-unanswered.md)
 - [Wrong passwords kept out every user whom a node had not yet seen](bugs/wrong-passwords-lock-out.md)
+- [The high-level Java client could not read a bulk's 503](bugs/high-level-client-cannot-read-503.md)
+- [The Kafka recipe brought deleted listings back, and doubled routed ones](bugs/kafka-recipe-loses-deletes.md)
+- [The JavaScript bulk helper gives up on an idle cluster](bugs/long-bulks-at-once.md)
+- [A store that took 1.5 s over a TLS handshake could not be reached](bugs/slow-store-handshake-times-out.md)
 
 ### Commands
 
@@ -963,6 +1062,61 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [`load` stored a bulk file as documents, and part numbers as dates, and exited with 0](bugs/load-misreads-files.md)
 - [An export from OpenSearch lost data and exited with 0](bugs/export-loses-unstored-fields.md)
 - [A load that was run again skipped an id's later line](bugs/resumed-load-skips-a-tie.md)
+- [A copy for a cluster of 0.4.0 put its earlier backups out of its reach](bugs/copy-raises-backup-past-its-source.md)
+- [An export replaced the link that named its file](bugs/export-replaced-a-link.md)
+- [One byte order mark stopped an export](bugs/export-stopped-at-a-byte-order-mark.md)
+- [A load refused a file of one product](bugs/load-refused-one-product.md)
+- [A load stopped at a small result window](bugs/load-stopped-at-a-small-window.md)
+- [A roll stopped a node while another was down](bugs/roll-stopped-a-second-node.md)
+- [`verify` passed a bucket that had lost a rebuild's order](bugs/verify-passes-missing-order.md)
+
+### Access and audit
+
+- [A cancellation that took effect was logged as `rejected`](bugs/audit-calls-cancel-rejected.md)
+- [The audit log left out what a request had changed](bugs/audit-omits-what-changed.md)
+- [A boost for `_all` listed every team's indices](bugs/boost-lists-all-indices.md)
+- [Bulks were audited by what they asked for](bugs/bulks-hide-from-audit-log.md)
+- [A pattern or a switch changed an alias of another team's index](bugs/changes-reach-foreign-aliases.md)
+- [A key that was made under a fast clock deleted valid keys](bugs/clock-jump-deletes-keys.md)
+- [A key cloned an index that it could not read](bugs/clone-copies-unreadable-index.md)
+- [An erasure left the old index's last snapshot for seven days](bugs/erasure-keeps-scheduled-snapshot.md)
+- [Errors showed stored values to tasks, and to keys that may not read](bugs/errors-quote-stored-values.md)
+- [Any key could push others' changes out of the audit log](bugs/key-pushes-changes-out-of-audit-log.md)
+- [A `terms` lookup read another team's document](bugs/lookup-reads-through-new-alias.md)
+- [After a rotation of keys, nobody in the team could follow its rebuild](bugs/new-key-cannot-finish-rebuild.md)
+- [Beside release 0.6.0, a job that was kept with `keep_jobs` was cancelled](bugs/old-node-cancels-kept-job.md)
+- [A refused search kept another team's point in time open](bugs/refused-search-extends-pit.md)
+- [A revoked key's job went on if the list of keys was full](bugs/revoked-job-survives-full-list.md)
+- [Valid tokens got 401s after their issuer changed a key but not its name](bugs/rotated-key-of-the-same-name.md)
+- [A team's key deleted an admin's snapshots](bugs/team-key-deletes-backups.md)
+- [A team's key created an index without its template's snapshots](bugs/team-turns-off-templates-schedule.md)
+- [A token counted for ten minutes after its key was withdrawn](bugs/token-outlives-withdrawn-key.md)
+- [A token with a hugely negative `exp` passed](bugs/token-with-negative-expiry.md)
+- [Valid tokens got a 401 after an outage of their issuer](bugs/valid-token-gets-401-in-issuer-outage.md)
+
+### Regions
+
+- [Followers and new indices passed the limits on shards, aliases and schedules](bugs/autofollow-passes-shard-limit.md)
+- [`complete_until` kept a jump of the clock](bugs/complete-until-keeps-clock-jump.md)
+- [An export from a restored old leader would have deleted documents](bugs/export-from-restored-leader.md)
+- [A follower erased scripts, synonyms and models](bugs/follower-erases-scripts.md)
+- [A follower of a read-only index could not be deleted, and `_history` hung](bugs/follower-of-read-only-index.md)
+- [A follower took a restored bucket for its leader's future](bugs/follower-of-restored-bucket.md)
+- [A follower answered from an index that its alias had left](bugs/follower-serves-old-alias.md)
+- [A follower's snapshot lacked acknowledged writes](bugs/follower-snapshot-lacks-writes.md)
+- [A forced promotion kept 84 of 3,000 documents and called that complete](bugs/forced-promotion-of-half-a-rebuild.md)
+- [Deleting an index in the follower's region stopped every follower](bugs/freed-name-stops-the-mirror.md)
+- [A get missed a write after a promotion](bugs/get-misses-write-after-promotion.md)
+- [Health was green while an index refused every search](bugs/green-while-paused.md)
+- [A leader's feature level would have raised its follower's](bugs/leader-raises-followers-level.md)
+- [What was left behind could not be exported, or was seen twice](bugs/left-behind-cannot-be-exported.md)
+- [Sending what was left behind undid writes](bugs/left-behind-undoes-writes.md)
+- [The old leader was never fenced](bugs/old-leader-never-fenced.md)
+- [A paused follower ignored a token](bugs/paused-follower-ignores-token.md)
+- [A planned promotion fenced the leader and never opened](bugs/promotion-fences-and-never-opens.md)
+- [A follower took a lost slot for the end of the log](bugs/reader-takes-lost-slot-for-the-end.md)
+- [The second try at a rebuild was not followed](bugs/second-try-at-rebuild-not-followed.md)
+- [A planned promotion lost a write after the leader had given up a slot](bugs/tail-outlives-given-up-slot.md)
 
 ### Upgrades
 
@@ -978,6 +1132,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [The upgrade from 0.1.0 wrote half a surrogate pair as a question mark](bugs/upgrade-spoils-half-a-pair.md)
 - [An alias's filter on `_index` was accepted while 0.4.0 could not run it](bugs/index-filter-at-level-1.md)
 - [A backup bucket showed feature level 1, though it had no way back](bugs/backup-bucket-shows-old-level.md)
+- [At feature level 2, a new node stored queries that release 0.5.0 cannot read](bugs/level-2-stores-new-queries.md)
+- [A lost roll key of 0.5.0 let a second controller take office](bugs/old-roll-keys-have-no-marks.md)
+- [At feature level 2, a resumed reindex forgot `require_alias`](bugs/resumed-reindex-drops-require-alias.md)
+- [A stored retention in months refused new indices](bugs/stored-months-refused-new-indices.md)
+- [Stricter checks of shapes stopped replays and updates](bugs/stricter-shapes-stopped-replays.md)
 
 ### Tests and checks
 
@@ -988,3 +1147,4 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [One seed of the snapshots' simulator gave different runs](bugs/simulator-seed-runs-differ.md)
 - [A test of a resumed update failed now and then](bugs/stepped-job-outruns-its-request.md)
 - [Fuzzy totals differed from OpenSearch's after updates](bugs/fuzzy-totals-differ.md)
+- [The sale day's generator ran out of descriptors, and left its cluster running](bugs/sale-day-runs-out-of-descriptors.md)
