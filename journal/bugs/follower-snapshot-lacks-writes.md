@@ -6,7 +6,7 @@
 
 **Cause.** They took whatever the importer had last published, without its tail.
 
-**Fix.** They wait for a checkpoint with every write from before they began, and fail if the link is cut or an operator has paused the index. One that its leader no longer feeds is copied as it is.
+**Fix.** They wait for a checkpoint with every write from before they began, and fail if the link is cut or an operator has paused the index. One that its leader no longer feeds is copied as it is. `sluice export` waits likewise, by `_status`.
 
 **Cost.** A follower's snapshot takes up to one of the leader's refresh intervals longer.
 

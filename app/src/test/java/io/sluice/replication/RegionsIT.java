@@ -203,7 +203,7 @@ final class RegionsIT {
     }
 
     @Test
-    void aFollowersCloneWaitsForWritesThatTheLeaderHasNotPublished() {
+    void aFollowersCloneWaitsForWritesThatTheLeaderHasNotPublished(@TempDir Path folder) {
         EAST.call("PUT", "/slow", """
                 {"settings": {"number_of_replicas": 0, "refresh_interval": "4s", "history.retention": "1h"}}""").ok();
         WEST.call("PUT", BASE + "slow/_start", FOLLOW.replace("items-1", "slow"))
@@ -212,6 +212,12 @@ final class RegionsIT {
         EAST.call("PUT", "/slow/_doc/1", "{}").ok();
         WEST.call("PUT", "/slow/_clone/slow-copy", "").ok();
         WEST.get("/slow-copy/_doc/1").ok();
+        EAST.call("PUT", "/slow/_settings", "{\"refresh_interval\": \"8s\"}").ok();
+        EAST.call("PUT", "/slow/_doc/2", "{}").ok();
+        assertThat(Script.run("export", "slow", folder.resolve("slow.ndjson").toString(), "--url", WEST.url())
+                        .succeeded()
+                        .output())
+                .contains("2 exported");
 
         assertThat(WEST.get("/slow/_history").body()).contains("only its leader keeps a history");
         EAST.call("PUT", "/slow/_settings", "{\"blocks.read_only\": true}").ok();

@@ -81,7 +81,7 @@ public final class ExportCommand implements Callable<Integer> {
     /** A scroll cannot change the size of its pages, so it starts again if one is too large. */
     private long writeAll(Connection connection, ExportFile exportFile, SourceIndices indices)
             throws IOException, InterruptedException {
-        boolean atAnyAge = indices.areAllThereIs(connection);
+        boolean atAnyAge = new Followers(connection).awaitWrites(indices.namesInSluice());
         for (int pageSize = batchSize; ; pageSize = Math.ceilDiv(pageSize, 4)) {
             try (Scroll scroll = new Scroll(connection.client(), index, pageSize, indices, atAnyAge);
                     OutputStream out = exportFile.open();

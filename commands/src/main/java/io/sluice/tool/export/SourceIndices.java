@@ -91,20 +91,9 @@ final class SourceIndices {
                 .orElse(Integer.MAX_VALUE);
     }
 
-    /** Whether all of them are cut off from a leader in another region for good, and so refuse a search that wants them fresh. */
-    boolean areAllThereIs(Connection connection) throws IOException, InterruptedException {
-        if (!isSluice || definitions.isEmpty()) return false;
-        for (Map.Entry<String, JsonNode> index : definitions.properties()) {
-            Reply reply = connection
-                    .client()
-                    .callPatiently(
-                            Request.get("/_plugins/_replication/" + Connection.segment(index.getKey()) + "/_status"));
-            JsonNode status = reply.ok() ? reply.json() : Json.object();
-            if (!Set.of("FENCED", "PAUSED").contains(status.path("status").asText())) return false;
-            if (status.path("reason").asText().equals(Region.BY_OPERATOR))
-                throw new IOException("[" + index.getKey() + "] is paused, and may lack writes. Resume it first");
-        }
-        return true;
+    /** Those that may follow another region. */
+    List<String> namesInSluice() {
+        return isSluice ? definitions.propertyStream().map(Map.Entry::getKey).toList() : List.of();
     }
 
     /** A default search pipeline can drop hits and rewrite their sources, so the scroll must turn it off. */

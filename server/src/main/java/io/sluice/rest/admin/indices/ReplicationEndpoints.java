@@ -219,6 +219,9 @@ public record ReplicationEndpoints(
         if (region.role() == Region.Role.FENCED) answer.put("led_by_force", own != null && own.forced());
         if (!region.imports()) return answer;
         long lag = Position.worstLagMillis(shards, index.shards());
+        long completeAt = shards.size() < index.shards()
+                ? 0
+                : shards.stream().mapToLong(Position::completeAtMillis).min().orElse(0);
         long following = shards.stream().mapToLong(Position::maxSeqNo).sum();
         answer.putObject("syncing_details")
                 .put(
@@ -226,6 +229,7 @@ public record ReplicationEndpoints(
                         shards.stream().mapToLong(Position::leaderSeqNo).sum())
                 .put("follower_checkpoint", following)
                 .put("seq_no", following)
+                .put("saved_age_millis", completeAt == 0 ? null : Math.max(0, System.currentTimeMillis() - completeAt))
                 .put("lag_millis", lag < 0 ? null : lag)
                 .put(
                         "bytes_behind",
