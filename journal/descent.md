@@ -56,6 +56,17 @@ The models were written just after the first draft of the code, and changed noth
 
 The extra read in each scan of a log moved one of the simulator's schedules, which then failed for a pack that was "never cleaned up". It was 7 s old: a throttled shard was still merging 150 s after the faults. Garbage from such a merge now has its own 150 s.
 
+An independent test of these changes found six faults in them:
+
+| Fault | Fix |
+|---|---|
+| Following back after a planned switch undid the old region's own changes of scripts and synonyms | Only following back by force drops them |
+| A successor noted the old leader's changes as seen without taking them, so a later follower lacked them | They stay unseen until an index follows |
+| A forced promotion fenced an alias's write index that had never been followed | A follower's copy of such an alias says that it takes no writes |
+| A follower that level 3 had paused for a deleted leader fenced the new index of that name | Its reason counts as well as its flag |
+| A snapshot's refusal came just as its caller asked again, so it never ended | The refusal comes after 5 s |
+| An update that changed nothing answered `updated` | It answers `noop` |
+
 ## What is left
 
 - What was left behind cannot be sent to an index that has replaced the promoted one. That index has neither the old terms nor the deletes since the promotion.

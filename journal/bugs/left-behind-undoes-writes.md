@@ -8,6 +8,6 @@
 
 **Fix.** Each action carries its version, that of a delete too, which a fenced index now keeps. While such a file may come, an update that changes nothing writes a document from before the promotion once more, with the same version. The command and the primary both refuse once another index has taken the promoted one's place.
 
-**Cost.** Such an update answers `updated`, once for each document. Versions need feature level 4, below which the command refuses if it sees an external one.
+**Cost.** Such an update costs a write, once for each document. It still answers `noop`: the first fix said `updated`, and an independent test saw a script sell stock that was not there. Versions need feature level 4, below which the command refuses if it sees an external one.
 
 **Test.** `RegionsIT.theFileKeepsVersionsAndLaterUpdatesAndGoesIntoNoReplacedIndex`.

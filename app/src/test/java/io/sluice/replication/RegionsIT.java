@@ -173,8 +173,9 @@ final class RegionsIT {
                 .asText();
         assertThat(WEST.get("/feed/_search?size=1&token=" + other).body()).contains("may lack the token's writes");
         WEST.call("POST", BASE + "feed-1/_promote?force=true", "").ok();
-        WEST.call("POST", "/feed/_update/confirmed", "{\"doc\": {\"price\": 10}}")
-                .ok();
+        assertThat(WEST.call("POST", "/feed/_update/confirmed", "{\"doc\": {\"price\": 10}}")
+                        .body())
+                .contains("\"result\":\"noop\"");
         eventually(() -> assertThat(WEST.get(BASE + "feed-1/_status").body()).contains("\"old_leader_fenced\":true"));
 
         String file = folder.resolve("left.ndjson").toString();

@@ -137,7 +137,7 @@ record ForcedPromotion(IndexMetadata index, List<Position> shards, List<Position
                 .propertyStream()
                 .map(Map.Entry::getKey)
                 .filter(alias -> index.equals(own.writeIndexOf(alias)));
-        return (region.orphaned()
+        return (MirroredIndices.isOrphan(region)
                         ? written.filter(regained::has)
                         : Stream.concat(Stream.of(region.peer().name()), written))
                 .toList();

@@ -35,7 +35,7 @@ final class GlobalMirror {
         ROUTINE,
         /** An index begins to follow. */
         START,
-        /** A fenced index begins to follow, so what this cluster has changed since it lost the lead is dropped. */
+        /** An index that was fenced by force begins to follow, so what this cluster has changed since it lost the lead is dropped. */
         FOLLOWING_BACK
     }
 
@@ -103,8 +103,7 @@ final class GlobalMirror {
 
     private void sortOut(Set<String> keys, Catalog own, boolean starts) {
         keys.removeIf(key -> Objects.equals(offered.get(key), ours.taken().get(key))
-                || (own.clusterUuid().equals(others.sources().get(key))
-                        && (Region.followsAnything(theirs) || isSame(key, own))));
+                || own.clusterUuid().equals(others.sources().get(key)));
         if (keys.isEmpty()) return;
         boolean imports = starts || importsFrom(own, theirs);
         Standing mine = standingOf(own, theirs, importsFrom(theirs, own));
@@ -116,6 +115,11 @@ final class GlobalMirror {
         // are.
         boolean takesOnlyNew = mine == Standing.SUCCESSOR && !imports;
         for (String key : keys) {
+            // It is not noted as seen, since an index that begins to follow will need it.
+            if (takesOnlyNew && present.containsKey(key) && !isContested(key)) {
+                offered.compute(key, (_, _) -> ours.taken().get(key));
+                continue;
+            }
             boolean stays = present.containsKey(key)
                     && (takesOnlyNew
                             || (offered.containsKey(key)

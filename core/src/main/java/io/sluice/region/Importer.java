@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,9 @@ final class Importer implements Primary, ImportFolder.Listener {
 
     /** A leader publishes each write within 30 s, however seldom it refreshes. */
     private static final long NEXT_CHECKPOINT_MILLIS = 45_000;
+
+    /** Well within the 10 s after which the caller asks again, and would miss the refusal. */
+    private static final long OUTAGE_MILLIS = 5_000;
 
     /** A commit point whose files are held on the disk. */
     private record Held(CommitPoint commitPoint, Runnable release) {}
@@ -340,8 +344,12 @@ final class Importer implements Primary, ImportFolder.Listener {
             Copy copy = importers.copyOf(this);
             Moment complete = copy == null ? null : copy.completeAsOf(imported().origin(), content.maxSeqNo());
             if (complete != null && complete.millis() >= askedAt) return;
-            String outage = importers.leader().outage();
-            if (node.now() - askedAt > (outage == null ? NEXT_CHECKPOINT_MILLIS : Freshness.LIMIT_MILLIS))
+            String outage = Stream.of(
+                            importers.leader().outage(), importers.mirror().trouble())
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
+            if (node.now() - askedAt > (outage == null ? NEXT_CHECKPOINT_MILLIS : OUTAGE_MILLIS))
                 throw lacksWrites(index, Objects.requireNonNullElse(outage, "it is too far behind"));
         }
     }

@@ -19,6 +19,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What one catalog of the leader makes of this cluster's indices. It must have been read after they last took anything from there. */
 record MirroredIndices(CatalogObject leader) {
+    private static final String DELETED = "] has been deleted in the leader's region";
+
+    /** Below feature level 4 only its reason says so. */
+    static boolean isOrphan(Region region) {
+        return region.orphaned()
+                || (region.role() == Region.Role.PAUSED && region.reason().contains(DELETED));
+    }
+
     static Stream<IndexMetadata> followers(Catalog catalog) {
         return catalog.indices().values().stream()
                 .filter(index -> index.region() != null && index.region().follows());
@@ -173,7 +181,7 @@ record MirroredIndices(CatalogObject leader) {
         if (fork != null) return paused(index, fork);
         IndexMetadata source = sourceOf(index);
         if (source == null)
-            return index.with(region.asOrphan("[" + region.peer().name() + "] has been deleted in the leader's region"
+            return index.with(region.asOrphan("[" + region.peer().name() + DELETED
                     + (theirs().indices().containsKey(region.peer().name())
                             ? ", and another index has its name. Delete this one to follow that"
                             : "")));
@@ -208,8 +216,18 @@ record MirroredIndices(CatalogObject leader) {
             List<IndexMetadata> leading =
                     own.byAlias(alias).stream().filter(MirroredIndices::leads).toList();
             if (own.indices().containsKey(alias) || !mayJoin(alias, leading, own)) aliases.remove(alias);
+            else if (writesElsewhere(alias, source, own))
+                aliases.withObjectProperty(alias).put("is_write_index", false);
         }
         return aliases;
+    }
+
+    /** Alone behind the alias here, the follower would pass for its write index, and a promotion would fence the true one. */
+    private boolean writesElsewhere(String alias, IndexMetadata source, Catalog own) {
+        IndexMetadata written = theirs().writeIndexOf(alias);
+        return written != null
+                && !written.uuid().equals(source.uuid())
+                && Region.pairedWith(written.uuid(), own) == null;
     }
 
     private static boolean leads(IndexMetadata index) {

@@ -141,8 +141,11 @@ public final class Regions {
         String objection = MirroredIndices.objectionTo(source);
         if (objection != null) throw conflict(objection);
         IndexMetadata fresh = mirror.followerOf(theirs, source, order.name());
+        Region.Promotion promotion =
+                source.region() == null ? null : source.region().promotion();
+        boolean drops = promotion != null && promotion.forced() && partnerOf(source, own) != null;
         return new CatalogMirror.Order(
-                partnerOf(source, own) == null ? Occasion.START : Occasion.FOLLOWING_BACK,
+                drops ? Occasion.FOLLOWING_BACK : Occasion.START,
                 catalog -> withFollower(catalog, order, source, fresh));
     }
 

@@ -224,6 +224,42 @@ final class MirrorTest {
     }
 
     @Test
+    void aSuccessorTakesTheChangesThatItPassedOverOnceAnIndexFollows() {
+        Catalog east = with(EAST, "boost", "later");
+        Catalog west = mirrored(listening(forced(WEST, "shop-1")), east);
+        assertThat(west.scripts()).isEqualTo(EAST.scripts());
+
+        assertThat(mirrored(west, east, GlobalMirror.Occasion.START).scripts()).isEqualTo(east.scripts());
+    }
+
+    @Test
+    void aStartTakesNoOlderCopyOfThisClustersOwnScript() {
+        Catalog east = with(EAST, "boost", "later");
+
+        assertThat(mirrored(east, forced(WEST, "shop-1"), GlobalMirror.Occasion.START)
+                        .scripts())
+                .isEqualTo(east.scripts());
+    }
+
+    @Test
+    void aWriteIndexThatWasNeverFollowedIsNotFenced() {
+        IndexMetadata local = index("east", "local", "shop");
+        local.aliases().withObjectProperty("shop").put("is_write_index", true);
+        Catalog east = EAST.with(local);
+
+        assertThat(fencedBy(forced(mirrored(WEST, east), "shop-1"), east)).containsExactly("shop-1");
+    }
+
+    @Test
+    void aFollowerThatLevel3PausedForADeletionFencesNoNamesake() {
+        IndexMetadata paused = MirroredIndices.paused(
+                WEST.indices().get("shop-1"), "[shop-1] has been deleted in the leader's region");
+
+        assertThat(fencedBy(forced(WEST.with(paused), "shop-1"), EAST.with(index("again", "shop-1"))))
+                .isEmpty();
+    }
+
+    @Test
     void aSwitchThatHasCrossedBeforeItsCopiesIsUndoneByAPromotion() {
         Catalog west = following(WEST, SWITCHED, "shop-2");
         IndexMetadata target = west.indices().get("shop-2");

@@ -6,7 +6,6 @@ import io.sluice.client.Reply;
 import io.sluice.client.Request;
 import io.sluice.json.Json;
 import io.sluice.tool.Connection;
-
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -45,8 +44,12 @@ record Followers(Connection connection) {
         await(index, deadline, (status, _) -> {
             JsonNode shards = status.path("shards");
             return shards.size() == saved.path("shards").size()
-                    && shards.valueStream().allMatch(shard -> shard.path("searchable_seq_no").asLong()
-                            >= saved.path("shards").path(shard.path("shard").asInt()).path("saved_seq_no").asLong());
+                    && shards.valueStream()
+                            .allMatch(shard -> shard.path("searchable_seq_no").asLong()
+                                    >= saved.path("shards")
+                                            .path(shard.path("shard").asInt())
+                                            .path("saved_seq_no")
+                                            .asLong());
         });
     }
 
@@ -64,8 +67,9 @@ record Followers(Connection connection) {
 
     /** It is empty for a user who may not ask. */
     private JsonNode statusOf(String index) throws IOException, InterruptedException {
-        Reply reply = connection.client().callPatiently(
-                Request.get("/_plugins/_replication/" + Connection.segment(index) + "/_status"));
+        Reply reply = connection
+                .client()
+                .callPatiently(Request.get("/_plugins/_replication/" + Connection.segment(index) + "/_status"));
         return reply.ok() ? reply.json() : Json.object();
     }
 }

@@ -1,7 +1,6 @@
 package io.sluice.tool.export;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sluice.catalog.Region;
 import io.sluice.client.Reply;
 import io.sluice.client.Request;
 import io.sluice.json.Json;
@@ -10,7 +9,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -136,12 +136,25 @@ record Decider(
             return new Decision.Answer(
                     new Outcome.Written(Result.NOOP, current.revision(), returnSource ? source : null));
         WriteCondition sameVersion = WriteCondition.copied(current.revision().version());
-        return put(
+        Decision again = put(
                 new Operation(operation.id(), operation.routing(), sameVersion, operation.action()),
                 current.routing(),
                 source,
                 held,
-                mayAmend ? List.of() : null);
+                null);
+        // Clients learn from the result whether their script has done anything.
+        return again instanceof Decision.Write write
+                ? new Decision.Write(
+                        Result.NOOP,
+                        write.version(),
+                        write.routing(),
+                        write.source(),
+                        write.fields(),
+                        write.docs(),
+                        write.indexedBy(),
+                        write.reroutes(),
+                        write.replaced())
+                : again;
     }
 
     /** Many feeds send a whole listing again for a new price. The old source is empty if it was not read. */
