@@ -1,5 +1,6 @@
 package io.sluice.search;
 
+import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -82,6 +83,25 @@ final class ColdFacetsTest {
             mixed.publish();
             assertThat(mixed.node("p").search("preference=_only_local", body).at("/aggregations/top/buckets/0"))
                     .isEqualTo(SearchRig.json("{'key': 'old', 'doc_count': 20, 'dearest': {'value': null}}"));
+        }
+    }
+
+    @Test
+    void aFacetWithAMissingTermIsKeptThoughItHasManyBuckets(@TempDir Path root) throws IOException {
+        try (SearchRig shop = new SearchRig(root, 1)) {
+            RigShard shard = shop.shards.getFirst();
+            for (int id = 0; id < 40_000; id++)
+                shard.put("" + id, "{\"price\": 1, \"tags\": \"t" + id % 20_000 + "\"}");
+            String body =
+                    "{'size': 0, 'profile': true, 'disabled_techniques': 'cache.results', 'query': {'range': {'price': {'gte': 1}}},"
+                            + " 'aggs': {'top': {'terms': {'field': 'tags', 'missing': 'none'}}}}";
+            shop.publish();
+            eventually(() -> assertThat(shop.node("p")
+                            .search("preference=_only_local", body)
+                            .path("profile")
+                            .findValues("used")
+                            .toString())
+                    .contains("cache.counts"));
         }
     }
 

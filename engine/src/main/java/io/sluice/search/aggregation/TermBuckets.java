@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +75,7 @@ class TermBuckets {
     private IdCounts countsFor(TermIds dictionary, @Nullable String missing, Predicate<Object> wanted, long documents) {
         if (ids != null
                 && (!ids.dictionary().equals(dictionary) || ids.counts().documents() + documents > Integer.MAX_VALUE))
-            giveUpIds();
+            giveUpIds(workspace::isCrowded);
         if (ids == null) ids = new Ids(dictionary, missing, wanted, new IdCounts(workspace));
         return ids.counts();
     }
@@ -150,9 +151,9 @@ class TermBuckets {
     }
 
     /** Before it is known which terms are shown. Once there are many buckets, further terms are counted by their texts. */
-    private void giveUpIds() {
+    private void giveUpIds(BooleanSupplier hasEnoughBuckets) {
         settleIds(Integer.MAX_VALUE, false, (counted, term, documents) -> {
-            if (!workspace.isCrowded() || buckets.containsKey(term)) count(counted, term, documents);
+            if (!hasEnoughBuckets.getAsBoolean() || buckets.containsKey(term)) count(counted, term, documents);
             else if (counted.wanted().test(term)) byText(counted).add(term, documents);
         });
     }
@@ -218,7 +219,8 @@ class TermBuckets {
      */
     final void save(SavedBuckets.Out out, int shown, boolean everyTermCounts) {
         Restored common = bucketless.isEmpty() ? corrected() : null;
-        if (ids != null && (ids.missing() != null || !everyTermCounts) && bucketless.isEmpty()) giveUpIds();
+        if (ids != null && (ids.missing() != null || !everyTermCounts) && bucketless.isEmpty())
+            giveUpIds(workspace::isHalfFull);
         if (!bucketless.isEmpty()) {
             out.giveUp();
             return;

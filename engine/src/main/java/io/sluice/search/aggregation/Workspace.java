@@ -121,6 +121,11 @@ public final class Workspace {
         return whole != null ? whole.isCrowded() : usedBytes() > Thresholds.size(CROWDED_BYTES, 4 << 10);
     }
 
+    /** Whether buckets that only serve to save a count would leave the search itself too little. */
+    boolean isHalfFull() {
+        return whole != null ? whole.isHalfFull() : usedBytes() > limitBytes / 2;
+    }
+
     private void holdWhatIsUsed() {
         long more = usedBytes + partsBytes - heldBytes;
         if (more < HOLD_STEP_BYTES) return;
