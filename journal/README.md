@@ -838,6 +838,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [`terms_set` refused a stored script](bugs/terms-set-refused-a-stored-script.md)
 - [A box with its south first had nothing in it, so a deletion removed what was inside](bugs/upside-down-box.md)
 - [`ignore_malformed` skipped valid shapes, and `fields` showed skipped ones](bugs/valid-shape-skipped-as-malformed.md)
+- [A facet with `missing` lost its kept counts](bugs/facet-with-missing-was-not-kept.md)
 
 ### Searching
 

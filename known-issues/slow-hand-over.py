@@ -46,7 +46,12 @@ def for_seconds(seconds):
 
 
 def move():
-    (source,), (target,) = c.holders("items"), c.holders("items", kind="r")
+    def placed():
+        """A starved node may have been counted out for the moment."""
+        nodes = c.holders("items") + c.holders("items", kind="r")
+        return len(nodes) == 2 and all(nodes) and nodes
+
+    source, target = until(placed, what="both copies")
     command = {"index": "items", "shard": 0, "from_node": source, "to_node": target}
     c.ok("POST", "/_cluster/reroute", {"commands": [{"move": command}]})
     until(lambda: c.holders("items") == [target], what="the move")
