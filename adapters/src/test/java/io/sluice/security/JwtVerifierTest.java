@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -141,6 +142,25 @@ final class JwtVerifierTest {
         } finally {
             server.stop(0);
         }
+    }
+
+    /** The verifier's clock stands still, so each pause is whole, and a slow machine only lengthens it. */
+    @Test
+    void strangersWhoComeInTurnCauseAtMostOneFetchASecond() throws JOSEException {
+        List<Long> fetchedNanos = new CopyOnWriteArrayList<>();
+        verifier.trust(new JwtSettings("idp", "sluice", "roles", () -> {
+            fetchedNanos.add(System.nanoTime());
+            return new JWKSet(issuer);
+        }));
+        assertThat(statusOf(signed(issuer, GOOD))).isEqualTo(200);
+        for (String keyId : List.of("unknown", issuer.getKeyID(), "another"))
+            assertThat(statusOf(signed(new RSAKey.Builder(other).keyID(keyId).build(), GOOD)))
+                    .isEqualTo(401);
+
+        assertThat(fetchedNanos).hasSizeBetween(2, 4);
+        for (int i = 1; i < fetchedNanos.size(); i++)
+            assertThat(Duration.ofNanos(fetchedNanos.get(i) - fetchedNanos.get(i - 1)))
+                    .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
     }
 
     @Test

@@ -197,13 +197,17 @@ final class Simulation {
         });
     }
 
-    /** A shard that still has segments to merge goes on making garbage. Only that gets time of its own, from the merge before it. */
+    /**
+     * Large merges stay slow for minutes after a 503, and go on making garbage. Only that gets time of its own, from the merge before it.
+     * A merge after the first deadline earns none, so everything is gone within twice the limit.
+     */
     private void requireCleanup() {
         Map<String, Long> deadlines = new HashMap<>();
-        long deadline = world.now() + CLEANUP_MILLIS;
+        long firstDeadline = world.now() + CLEANUP_MILLIS;
+        long deadline = firstDeadline;
         long fewestFiles = publishedFiles();
         for (List<String> left = leftovers(); !left.isEmpty(); left = leftovers()) {
-            if (publishedFiles() < fewestFiles) deadline = world.now() + CLEANUP_MILLIS;
+            if (world.now() < firstDeadline && publishedFiles() < fewestFiles) deadline = world.now() + CLEANUP_MILLIS;
             fewestFiles = Math.min(fewestFiles, publishedFiles());
             for (String each : left) {
                 deadlines.putIfAbsent(each, deadline);

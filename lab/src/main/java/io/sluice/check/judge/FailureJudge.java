@@ -1,6 +1,8 @@
 package io.sluice.check.judge;
 
+import io.sluice.check.history.Event.Action;
 import io.sluice.check.history.Event.Call;
+import io.sluice.check.history.Event.Change;
 import io.sluice.check.history.Event.ServerError;
 import io.sluice.error.SluiceException;
 import java.util.List;
@@ -30,6 +32,13 @@ record FailureJudge(Verdict verdict) {
     private static final List<String> FATES_OF_A_WRITE = List.of("was not saved", "may have been saved");
     private static final Pattern WRITE =
             Pattern.compile("(PUT|POST|DELETE) (/[^/?]+)?/(_doc|_create|_update|_bulk)([/?].*)?");
+
+    /** A write by itself that has an id, no script, and no condition but a strict external version. */
+    private static final Pattern REPEATABLE_WRITE = Pattern.compile(
+            "(PUT|POST|DELETE) /[^/?]+/_doc/[^/?]+([?](?!.*(if_seq_no|op_type=create|external_gte)).*)?");
+
+    private static final String OVERTAKEN = "A later item has written its document";
+    private static final String UNANSWERED = "the answer could not be made";
     private static final Pattern MAKES_A_TARGET =
             Pattern.compile("(PUT|POST) /[^/?]+/(_clone|_rewind|_rebuild|_split|_shrink)/[^/?]+([?].*)?");
 
@@ -42,13 +51,14 @@ record FailureJudge(Verdict verdict) {
     }
 
     /** A write is held through the loss of a node, and then told what became of it. */
-    void judgeWrite(Call call) {
-        boolean tellsItsFate = (call.error().startsWith(UNAVAILABLE_SHARDS) || isUnrepeatable(call))
+    void judgeWrite(Call call, Change change) {
+        boolean unrepeatable = isUnrepeatable(call) && mayBeUnrepeatable(change, call.error());
+        boolean tellsItsFate = (call.error().startsWith(UNAVAILABLE_SHARDS) || unrepeatable)
                 ? FATES_OF_A_WRITE.stream().anyMatch(call.error()::contains)
                 : !call.error().startsWith(NODE_NOT_CONNECTED);
         verdict.check(
                 Rule.DOCUMENTED_STATUS,
-                failedAfterSaving(call) || ((isDocumented(call) || isUnrepeatable(call)) && tellsItsFate),
+                failedAfterSaving(call) || ((isDocumented(call) || unrepeatable) && tellsItsFate),
                 call);
     }
 
@@ -59,7 +69,9 @@ record FailureJudge(Verdict verdict) {
         boolean givenUp = call.status() == 503
                 && call.error().startsWith(GIVEN_UP)
                 && MAKES_A_TARGET.matcher(error.request()).matches();
-        boolean saved = (failedAfterSaving(call) || isUnrepeatable(call))
+        boolean unrepeatable = isUnrepeatable(call)
+                && !REPEATABLE_WRITE.matcher(error.request()).matches();
+        boolean saved = (failedAfterSaving(call) || unrepeatable)
                 && WRITE.matcher(error.request()).matches();
         boolean leftOpen = call.status() == 500
                 && call.error().startsWith(NODE_CLOSED)
@@ -73,6 +85,14 @@ record FailureJudge(Verdict verdict) {
 
     private static boolean isUnrepeatable(Call call) {
         return call.status() == 500 && call.error().startsWith(SluiceException.UNREPEATABLE);
+    }
+
+    /** A write without a condition is unsafe to repeat only through its bulk: a later item overtook it, or the bulk failed whole. */
+    private static boolean mayBeUnrepeatable(Change change, String error) {
+        return change.action() == Action.CREATE
+                || change.ifAt() != null
+                || (change.externalVersion() == 0 && error.contains(OVERTAKEN))
+                || error.contains(UNANSWERED);
     }
 
     private static boolean isDocumented(Call call) {

@@ -29,7 +29,7 @@ record WriteJudge(WriteSequence ledger, Verdict verdict, Limits limits) {
             } else if (call.error().startsWith("document_missing")) {
                 judgeRefusal(write, state -> !exists(state));
             } else {
-                new FailureJudge(verdict).judgeWrite(call);
+                new FailureJudge(verdict).judgeWrite(call, write.change());
             }
         }
     }

@@ -454,16 +454,49 @@ final class JudgeTest {
     @Test
     void aWriteThatMustNotBeRepeatedTellsItsFateToo() {
         String type = "unrepeatable_write_exception: ";
+        Change create = change("second", Action.CREATE);
         assertThat(new Story()
-                        .fail(5, SECOND, 500, type + "it may have been saved")
+                        .fail(5, create, 500, type + "it may have been saved")
                         .broken())
                 .isEmpty();
-        assertThat(new Story().fail(5, SECOND, 500, type + "no answer").broken())
+        assertThat(new Story().fail(5, create, 500, type + "no answer").broken())
                 .containsExactly(Rule.DOCUMENTED_STATUS);
         assertThat(new Story()
                         .add(new Event.ServerError(call(5, 500, type), "POST /a/_search"))
                         .broken())
                 .containsExactly(Rule.DOCUMENTED_STATUS);
+    }
+
+    @Test
+    void aWriteThatIsSafeToRepeatIsCalledUnrepeatableOnlyForItsBulk() {
+        String type = "unrepeatable_write_exception: ";
+        String inDoubt = "it may have been saved";
+        String overtaken = "the write was not saved. A later item has written its document";
+        BiFunction<Change, String, Set<Rule>> told = (change, reason) ->
+                new Story().fail(5, change, 500, type + reason).broken();
+        Change versioned = new Change(SECOND.shard(), SECOND.id(), Action.INDEX, "second", 7, null);
+        Change conditional = new Change(SECOND.shard(), SECOND.id(), Action.INDEX, "second", 0, SECOND_AT);
+        assertThat(told.apply(conditional, inDoubt)).isEmpty();
+        assertThat(told.apply(SECOND, overtaken)).isEmpty();
+        assertThat(told.apply(SECOND, inDoubt + ", but the answer could not be made"))
+                .isEmpty();
+        assertThat(told.apply(SECOND, inDoubt)).containsExactly(Rule.DOCUMENTED_STATUS);
+        assertThat(told.apply(versioned, inDoubt)).containsExactly(Rule.DOCUMENTED_STATUS);
+        assertThat(told.apply(versioned, overtaken)).containsExactly(Rule.DOCUMENTED_STATUS);
+
+        Function<String, Set<Rule>> failing = request -> new Story()
+                .add(new Event.ServerError(call(5, 500, type + inDoubt), request))
+                .broken();
+        for (String unsafe : List.of(
+                "POST /a/_doc",
+                "PUT /a/_create/1",
+                "PUT /a/_doc/1?op_type=create",
+                "DELETE /a/_doc/1?routing=b&if_seq_no=1&if_primary_term=1",
+                "POST /a/_update/1",
+                "POST /_bulk")) assertThat(failing.apply(unsafe)).as(unsafe).isEmpty();
+        for (String safe :
+                List.of("PUT /a/_doc/1", "DELETE /a/_doc/1?routing=b", "PUT /a/_doc/1?version=7&version_type=external"))
+            assertThat(failing.apply(safe)).as(safe).containsExactly(Rule.DOCUMENTED_STATUS);
     }
 
     @Test
