@@ -72,4 +72,21 @@ class OldExistsTest {
                 .isEmpty();
         assertThat(THREADS.getTotalThreadAllocatedBytes() - before).isLessThan(500L * 10 * source.length());
     }
+
+    @Test
+    void aValueFromBeforeItsFieldWasMappedExists() throws IOException {
+        rig.shards
+                .getFirst()
+                .put(
+                        "0",
+                        "{\"media\": {\"picture\": \"a\"}}",
+                        fields -> fields.stream()
+                                .filter(field -> !field.name().equals(MappedField.FIELD_NAMES)
+                                        && !field.name().equals("media.picture"))
+                                .toList());
+        rig.publish();
+        assertThat(ids(rig.node("p").search("", SEARCH)))
+                .as("an expected failure. If it is fixed, require none and take it off the known issues")
+                .containsExactly("0");
+    }
 }
