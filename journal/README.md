@@ -839,6 +839,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A box with its south first had nothing in it, so a deletion removed what was inside](bugs/upside-down-box.md)
 - [`ignore_malformed` skipped valid shapes, and `fields` showed skipped ones](bugs/valid-shape-skipped-as-malformed.md)
 - [A facet with `missing` lost its kept counts](bugs/facet-with-missing-was-not-kept.md)
+- [A forced promotion fenced an index that only shared an alias for reading](bugs/read-alias-fenced-a-stranger.md)
 
 ### Searching
 

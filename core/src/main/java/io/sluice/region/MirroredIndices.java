@@ -225,9 +225,9 @@ record MirroredIndices(CatalogObject leader) {
     /** Alone behind the alias here, the follower would pass for its write index, and a promotion would fence the true one. */
     private boolean writesElsewhere(String alias, IndexMetadata source, Catalog own) {
         IndexMetadata written = theirs().writeIndexOf(alias);
-        return written != null
-                && !written.uuid().equals(source.uuid())
-                && Region.pairedWith(written.uuid(), own) == null;
+        // With no write index there, any other member that is missing here would leave it alone.
+        return (written == null ? theirs().byAlias(alias).stream() : Stream.of(written))
+                .anyMatch(other -> !other.uuid().equals(source.uuid()) && Region.pairedWith(other.uuid(), own) == null);
     }
 
     private static boolean leads(IndexMetadata index) {

@@ -251,6 +251,14 @@ final class MirrorTest {
     }
 
     @Test
+    void norIsOneThatOnlySharesAnAliasForReading() {
+        Catalog east = EAST.with(index("east", "local", "shop"));
+        Catalog west = forced(mirrored(WEST, east), "shop-1");
+
+        assertThat(fencedBy(west, east.with(FIRST.withAliases(Json.object())))).containsExactly("shop-1");
+    }
+
+    @Test
     void aFollowerThatLevel3PausedForADeletionFencesNoNamesake() {
         IndexMetadata paused = MirroredIndices.paused(
                 WEST.indices().get("shop-1"), "[shop-1] has been deleted in the leader's region");
