@@ -840,6 +840,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [`ignore_malformed` skipped valid shapes, and `fields` showed skipped ones](bugs/valid-shape-skipped-as-malformed.md)
 - [A facet with `missing` lost its kept counts](bugs/facet-with-missing-was-not-kept.md)
 - [A forced promotion fenced an index that only shared an alias for reading](bugs/read-alias-fenced-a-stranger.md)
+- [Writes were refused for memory that a refresh had freed](bugs/receipts-refused-for-freed-memory.md)
 
 ### Searching
 

@@ -33,6 +33,10 @@ final class PrimaryMemory {
     private final Account unflushed;
     private final Account amended;
     private final Account receipts;
+
+    /** However full the heap is. Otherwise a moment's crowd of searches would refuse writes for the sake of a few receipts. */
+    private final long leastForReceipts;
+
     private final ReplayRoom replayRoom = new ReplayRoom(this);
     private final Set<ShardDocuments> open = ConcurrentHashMap.newKeySet();
 
@@ -44,6 +48,7 @@ final class PrimaryMemory {
         unflushed = ledger.account("writes.unflushed", ledger.heapBytes() / 8);
         amended = ledger.account("writes.amendments", ledger.heapBytes() / 16);
         receipts = ledger.account("writes.receipts", ledger.heapBytes() / 8);
+        leastForReceipts = ledger.heapBytes() / 32;
     }
 
     /** See {@link BatchOutcomes#heapBytes}. */
@@ -53,12 +58,19 @@ final class PrimaryMemory {
 
     /** Throws a 429 while receipts fill their account, which they leave within about a minute. Large batches are refused first. */
     void requireRoomForReceipt(int operations) {
-        long room = receipts.roomBytes();
-        if (receipts.usedBytes() < (operations > SMALL_BATCH ? room / 4 * 3 : room)) return;
+        if (hasRoomForReceipt(operations)) return;
+        // A refresh may have freed what stands in the way.
+        updateAccounts();
+        if (hasRoomForReceipt(operations)) return;
         receipts.countRefusal();
         throw SluiceException.rejected(
                 "out of memory for the outcomes of the last minute's writes, of which failed ones take most."
                         + " This write was not applied; send it again shortly");
+    }
+
+    private boolean hasRoomForReceipt(int operations) {
+        long room = Math.max(receipts.roomBytes(), leastForReceipts);
+        return receipts.usedBytes() < (operations > SMALL_BATCH ? room / 4 * 3 : room);
     }
 
     /** Brings the accounts up to date. Refreshes and merges free memory without telling, so call it now and then. */
