@@ -228,6 +228,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Builds before 0.4.0](figures-before-0.4.0.md): the search box, loading and a sale day.
 - [Release 0.5.0](figures-0.5.0.md): a shard of 31M listings, and a sale day.
 - [Builds between 0.5.0 and 0.6.0](figures-before-0.6.0.md): the standard traffic, feeds and a sale day.
+- [What the fixes of 0.7.0 cost](cost-of-the-fixes-in-0.7.0.md): the standard traffic, loads and the search box against 0.6.0.
 
 ## Figures of release 0.1.0
 
