@@ -996,6 +996,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A thousand deletes in each of a thousand shards ended a node](bugs/recent-markers-fill-the-heap.md)
 - [Searches by detailed shapes ended a node, or outlived their time-outs](bugs/shape-searches-unmetered.md)
 - [A set of synonyms ended every node, and again after each restart](bugs/synonyms-end-nodes-for-good.md)
+- [A crowd of equal searches with a long list was refused to the last one](bugs/crowd-of-equal-lists-all-refused.md)
 
 ### HTTP and clients
 

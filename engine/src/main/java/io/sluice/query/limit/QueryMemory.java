@@ -39,11 +39,28 @@ public final class QueryMemory {
     private static final int BYTES_FOR_A_NUMBER = 48;
 
     private final AtomicInteger queries = new AtomicInteger();
+    private final int paidLists;
 
     /** Null until there is a list. */
     private @Nullable Lists lists;
 
     private record Lists(Map<Query, Query> distinct, Map<JsonNode, Map<Object, Query>> bySource) {}
+
+    public QueryMemory() {
+        this(0);
+    }
+
+    private QueryMemory(int paidLists) {
+        this.paidLists = paidLists;
+    }
+
+    /**
+     * For a search, whose body has paid for one list. Equal searches wait for one run, and may fill the budget with their bodies. If
+     * that run then needed more, its refusal would be theirs too.
+     */
+    public static QueryMemory ofSearch() {
+        return new QueryMemory(1);
+    }
 
     /**
      * The query for a long list of values, or an equal one that the request has already.
@@ -58,7 +75,7 @@ public final class QueryMemory {
         if (known != null) return known;
         Query built = builder.get();
         known = lists.distinct.putIfAbsent(built, built);
-        RequestWork.claim(known == null ? bytesOfList(built, values.size()) : 0);
+        RequestWork.claim(known == null && lists.distinct.size() > paidLists ? bytesOfList(built, values.size()) : 0);
         if (known != null) return known;
         if (reading != null)
             lists.bySource.computeIfAbsent(values, _ -> new HashMap<>(2)).put(reading, built);

@@ -242,7 +242,7 @@ public final class LuceneSearch {
         private final Map<Integer, Part> byRank = new LinkedHashMap<>();
         private final List<ShardScanner> scanners = new ArrayList<>();
         private final List<CompiledRequest> requests = new ArrayList<>();
-        private final QueryMemory queryMemory = new QueryMemory();
+        private final QueryMemory queryMemory = QueryMemory.ofSearch();
         private final Recall recall;
 
         /** They are claimed only once. Each helper would open them for itself, and each waiting shard keep its own. */

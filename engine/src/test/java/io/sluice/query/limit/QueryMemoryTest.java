@@ -63,6 +63,19 @@ final class QueryMemoryTest {
     }
 
     @Test
+    void aSearchClaimsOnlyTheListsAfterItsFirst() {
+        QueryMemory ofSearch = QueryMemory.ofSearch();
+        Schema schema = Schema.of(Json.object(), (ObjectNode) json("{'properties': {'a': {'type': 'long'}}}"));
+        for (int list = 0; list < 2; list++) {
+            int start = list;
+            JsonNode query = json("{'terms': {'a': [" + joined(10_000, n -> "" + (start + 2 * n)) + "]}}");
+            var _ = RequestWork.reportingTo(
+                    claimed::addAndGet, () -> QueryCompiler.compile(schema, List.of(), query, 0, ofSearch));
+            assertThat(claimed.get() > 40_000).isEqualTo(list > 0);
+        }
+    }
+
+    @Test
     void anIndexThatReadsTheListDifferentlyHasItsOwn() {
         JsonNode query = json("{'terms': {'a': [" + joined(100, n -> "'A" + n + "'") + "]}}");
         assertThat(compile("'type': 'keyword'", query))
