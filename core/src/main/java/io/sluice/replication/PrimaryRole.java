@@ -213,6 +213,7 @@ final class PrimaryRole implements Takeover.Order {
     }
 
     private void takeAndHold() {
+        TakeoverTimes times = new TakeoverTimes(node.fibers());
         CompletableFuture<Writer> starting = node.fibers().supply(writers);
         Takeover.Won won = takeover.claim(
                 shard,
@@ -226,16 +227,17 @@ final class PrimaryRole implements Takeover.Order {
         highestTerm = owner.term();
         if (owner.isTombstone()) throw new CancellationException("its index is deleted");
         wonTerm = owner.term();
+        times.ended("to claim");
         LOG.info(
                 "claimed {} in term {} with {} bytes of log to replay",
                 shard,
                 owner.term(),
                 won.log().storedBytes());
-        if (!loadAndHold(owner, won.log())) takeover.retireUnopened(shard, won.owner());
+        if (!loadAndHold(owner, won.log(), times)) takeover.retireUnopened(shard, won.owner());
     }
 
     /** Returns false if the index was deleted before the primary opened. */
-    private boolean loadAndHold(Owner owner, ShardLog log) {
+    private boolean loadAndHold(Owner owner, ShardLog log, TakeoverTimes times) {
         Copy copy = copy();
         Manifest base;
         try {
@@ -247,16 +249,28 @@ final class PrimaryRole implements Takeover.Order {
             Objects.requireNonNull(claimant).forfeitUnopened(shard, owner.term());
             throw e;
         }
+        times.ended("to catch up");
         try {
             return Objects.requireNonNull(claimant)
                     .hold(new WonTerm(shard, owner.term(), owner.base(), base, copy.storage(), log), opened -> {
                         primaryTerm = opened;
-                        opened.watchStart(() -> turns.share(shard), () -> turns.end(shard));
+                        opened.watchStart(() -> onFirstCapture(times), () -> onActive(times));
                         onLayout();
                     });
         } finally {
             primaryTerm = null;
         }
+    }
+
+    private void onFirstCapture(TakeoverTimes times) {
+        times.ended("to open, replay and flush");
+        turns.share(shard);
+    }
+
+    private void onActive(TakeoverTimes times) {
+        times.ended("to publish");
+        LOG.info("took {} over in {}", shard, times);
+        turns.end(shard);
     }
 
     /** A role keeps its copy open, but an earlier copy of the shard may still be closing. */
