@@ -121,4 +121,4 @@ A node that has had a 503 in the last 10 s pauses a second between reads of the 
 
 That read now skips the pause. This alone changed nothing, since searches that came during the read waited for the next one. With both reads hurried, the longest took 0.14, 0.13 and 0.11 s.
 
-The same wait remains while there is no controller. The node then reads every 1.5 s, and a search that comes during such a read waits for the next. It showed once in nine kills. Letting it go by the read that is under way would end that.
+The same wait remains while there is no controller. The node then reads every 1.5 s, and a search that comes during such a read waits for the next. It showed once in nine kills. [It now goes by the read that is under way](bugs/searches-waited-for-a-paced-read.md).

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -46,7 +47,6 @@ public final class BucketCatalog {
     private final Bucket bucket;
     private final List<Consumer<Catalog>> listeners = new CopyOnWriteArrayList<>();
     private final Signal readAsked;
-    private final Signal hurry;
     private final CatalogTurns turns;
     private volatile Catalog current;
     private volatile Moment provenAt;
@@ -55,6 +55,8 @@ public final class BucketCatalog {
     private Stored<CatalogObject> lastSeen;
 
     private CompletableFuture<Catalog> nextRead = new CompletableFuture<>();
+    private CompletableFuture<?> lastRead = CompletableFuture.completedFuture(true);
+    private CompletableFuture<Boolean> hurried = new CompletableFuture<>();
     private ChangeBatch waiting = new ChangeBatch();
     private boolean storing;
     private boolean isAuthor;
@@ -72,7 +74,6 @@ public final class BucketCatalog {
         this.fibers = fibers;
         this.bucket = bucket;
         this.readAsked = new Signal(fibers);
-        this.hurry = new Signal(fibers);
         this.turns = new CatalogTurns(fibers);
         this.provenAt = Moment.now(fibers);
         Catalog empty = Catalog.empty(fibers.random());
@@ -126,7 +127,9 @@ public final class BucketCatalog {
         while (true) {
             readAsked.await(READ_EVERY_MILLIS);
             CompletableFuture<Catalog> read = nextRead;
+            lastRead = read;
             nextRead = new CompletableFuture<>();
+            hurried = new CompletableFuture<>();
             readingSince = Moment.now(fibers);
             try {
                 long known = current.version();
@@ -140,13 +143,23 @@ public final class BucketCatalog {
             }
             readingSince = null;
             fibers.sleep(MIN_READ_GAP_MILLIS);
-            if (bucket.budget().wasRefusedLately()) hurry.await(THROTTLED_READ_GAP_MILLIS - MIN_READ_GAP_MILLIS);
+            if (bucket.budget().wasRefusedLately())
+                fibers.waitFor(hurried, THROTTLED_READ_GAP_MILLIS - MIN_READ_GAP_MILLIS);
         }
     }
 
     /** Lets the next read go without the pause that throttling puts before it. For fibers only. */
     void hurryOnce() {
-        hurry.raise();
+        hurried.complete(true);
+    }
+
+    /** See {@link CatalogService#renew}. For fibers only. */
+    Catalog renew(BooleanSupplier isRecent) {
+        if (!isRecent.getAsBoolean() && !fibers.waitFor(lastRead, Freshness.LIMIT_MILLIS))
+            throw unavailable("the catalog could not be read");
+        if (isRecent.getAsBoolean()) return current;
+        hurryOnce();
+        return refresh();
     }
 
     /** Returns a catalog that was the latest at some instant after this call. For fibers only. */

@@ -9,6 +9,7 @@ import io.sluice.shard.Freshness;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -46,6 +47,14 @@ public interface CatalogService {
 
     /** Completes with a catalog that was the latest at some instant after this call. Concurrent calls share a read. */
     CompletableFuture<Catalog> refresh();
+
+    /**
+     * Completes with the cached catalog if the condition holds once the read under way has ended, and else as {@link #refresh}. It skips
+     * the pause between reads, so it is only for a node with a {@linkplain #leaseMillis lease}, which one read serves for that long.
+     */
+    default CompletableFuture<Catalog> renew(BooleanSupplier isRecent) {
+        return refresh();
+    }
 
     /** Reads any definition of the index that a log may still name. */
     CompletableFuture<Definition> definition(String indexUuid, Definition.Id id);

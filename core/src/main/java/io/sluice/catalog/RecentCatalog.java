@@ -19,6 +19,7 @@ public final class RecentCatalog {
     private final CatalogService catalogs;
     private final boolean readsOnce;
     private @Nullable CompletableFuture<Catalog> onlyRead;
+    private @Nullable CompletableFuture<Catalog> onlyRenewal;
 
     public RecentCatalog(CatalogService catalogs) {
         this(catalogs, false);
@@ -54,28 +55,32 @@ public final class RecentCatalog {
         long maxAgeMillis = Math.max(SafetyTimes.CATALOG_MAX_AGE, acceptedAgeMillis);
         if (catalogs.freshness().ageMillis() > maxAgeMillis && catalogs.unansweredMillis() >= REFRESH_TIMEOUT_MILLIS)
             return CompletableFuture.failedFuture(unreadable("it does not answer"));
-        return ask(question, isRecent(acceptedAgeMillis), askLatest);
+        if (isRecent(acceptedAgeMillis)) return askCached(question, askLatest);
+        if (catalogs.leaseMillis() == 0) return askLatest.apply(latest());
+        return askLatest
+                .apply(readsOnce ? onlyRenewal() : renewal())
+                .exceptionallyCompose(failure ->
+                        isMissing(failure) ? askLatest.apply(latest()) : CompletableFuture.failedFuture(failure));
     }
 
     /** For a scroll or point in time. It outlasts an outage of the store for as long as this node would hear of a change. */
     public <T> CompletableFuture<T> lookUpAtAnyAge(Function<Catalog, T> question) {
         return catalogs.hearsOfChanges()
-                ? ask(question, true, read -> read.thenApply(question))
+                ? askCached(question, read -> read.thenApply(question))
                 : lookUp(question, Duration.ZERO);
     }
 
-    private <T> CompletableFuture<T> ask(
-            Function<Catalog, T> question,
-            boolean cachedWillDo,
-            Function<CompletableFuture<Catalog>, CompletableFuture<T>> askLatest) {
-        if (cachedWillDo) {
-            try {
-                return CompletableFuture.completedFuture(question.apply(catalogs.current()));
-            } catch (SluiceException e) {
-                if (e.status() != 404) return CompletableFuture.failedFuture(e);
-            }
+    private <T> CompletableFuture<T> askCached(
+            Function<Catalog, T> question, Function<CompletableFuture<Catalog>, CompletableFuture<T>> askLatest) {
+        try {
+            return CompletableFuture.completedFuture(question.apply(catalogs.current()));
+        } catch (SluiceException e) {
+            return isMissing(e) ? askLatest.apply(latest()) : CompletableFuture.failedFuture(e);
         }
-        return askLatest.apply(latest());
+    }
+
+    private static boolean isMissing(Throwable failure) {
+        return Failures.unwrap(failure) instanceof SluiceException known && known.status() == 404;
     }
 
     /** Whether the cached catalog is good for any request. */
@@ -120,10 +125,22 @@ public final class RecentCatalog {
         return onlyRead;
     }
 
+    private synchronized CompletableFuture<Catalog> onlyRenewal() {
+        if (onlyRenewal == null) onlyRenewal = renewal();
+        return onlyRenewal;
+    }
+
     private CompletableFuture<Catalog> read() {
+        return inTime(catalogs.refresh());
+    }
+
+    private CompletableFuture<Catalog> renewal() {
+        return inTime(catalogs.renew(this::needsNoRead));
+    }
+
+    private static CompletableFuture<Catalog> inTime(CompletableFuture<Catalog> read) {
         // The read is shared, so the timeout goes on a copy.
-        return catalogs.refresh()
-                .copy()
+        return read.copy()
                 .orTimeout(REFRESH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .exceptionally(failure -> {
                     Throwable cause = Failures.unwrap(failure);

@@ -262,6 +262,11 @@ public final class SharedCatalog implements CatalogService {
     }
 
     @Override
+    public CompletableFuture<Catalog> renew(BooleanSupplier isRecent) {
+        return offFiber(() -> stored.renew(isRecent));
+    }
+
+    @Override
     public CompletableFuture<Definition> definition(String indexUuid, Definition.Id id) {
         return offFiber(() -> stored.definition(indexUuid, id));
     }

@@ -12,10 +12,17 @@ import io.sluice.sim.SimFibers;
 import io.sluice.sim.SimNetwork;
 import io.sluice.sim.SimStore;
 import io.sluice.sim.World;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node may conclude about changes of the catalog from what it knows of its membership. */
 final class FootingTest {
@@ -23,6 +30,7 @@ final class FootingTest {
     private final SimBucket objects = new SimBucket();
     private final SimNetwork network = new SimNetwork(world);
     private SimStore.Faults faults = new SimStore.Faults();
+    private boolean live = true;
     private boolean known = true;
     private boolean knowsMembers = true;
 
@@ -78,12 +86,8 @@ final class FootingTest {
     @Test
     void aNodeThatWasThrottledLatelyCatchesUpWithoutItsPauseBetweenReads() {
         SharedCatalog node = share("node", List.of());
-        AtomicBoolean refused = new AtomicBoolean();
         faults.fixedMillis = 20;
-        faults.refused = key -> {
-            if (refused.getAndSet(true)) return false;
-            throw new BlobException(BlobException.Kind.THROTTLED, key, null);
-        };
+        throttleOnce();
         assertThat(world.runUntil(node.refresh()::isDone, 5_000)).isTrue();
         assertThat(world.runUntil(node.refresh()::isDone, 300)).isFalse();
 
@@ -92,6 +96,57 @@ final class FootingTest {
         CompletableFuture<Catalog> askedMeanwhile = node.refresh();
         assertThat(world.runUntil(node::hearsOfChanges, 90)).isTrue();
         assertThat(world.runUntil(askedMeanwhile::isDone, 100)).isTrue();
+    }
+
+    /** The slower reads end less than a pause before their lease does. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 700})
+    void withNoControllerASearchWaitsForOneReadAtMostAndMissesNoChangeThatOutlastedItsLease(int readMillis) {
+        SharedCatalog changer = share("running", List.of());
+        faults = new SimStore.Faults();
+        SharedCatalog node = share("node", List.of());
+        RecentCatalog recent = new RecentCatalog(node);
+        assertThat(recent.needsNoRead()).isFalse();
+        faults.fixedMillis = readMillis;
+        AtomicInteger reads = throttleOnce();
+        assertThat(world.runUntil(node.refresh()::isDone, 5_000)).isTrue();
+        live = false;
+
+        NavigableMap<Long, Long> versionsByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+        changer.onChange(changed -> versionsByTime.put(world.now(), changed.version()));
+        List<CompletableFuture<Long>> waits = new ArrayList<>();
+        for (int search = 0; search < 800; search++) {
+            ShardId mark = new ShardId("change", search);
+            if (search % 20 == 0) {
+                var _ = changer.update(
+                        old -> new Catalog(old.clusterUuid(), old.version(), old.indices(), List.of(mark)));
+            }
+            long sentAt = world.now();
+            long promised = versionsByTime
+                    .floorEntry(sentAt - SafetyTimes.CATALOG_LEASE)
+                    .getValue();
+            waits.add(recent.lookUp(Catalog::version, Duration.ZERO).thenApply(version -> {
+                assertThat(version).isGreaterThanOrEqualTo(promised);
+                return world.now() - sentAt;
+            }));
+            world.runFor(10);
+        }
+        world.runFor(2_000);
+
+        assertThat(versionsByTime).hasSizeGreaterThan(20);
+        assertThat(waits)
+                .allSatisfy(wait -> assertThat(wait.getNow(Long.MAX_VALUE)).isLessThan(readMillis + 50L));
+        assertThat(reads).hasValueLessThan(9);
+    }
+
+    /** Returns the count of the node's requests. */
+    private AtomicInteger throttleOnce() {
+        AtomicInteger requests = new AtomicInteger();
+        faults.refused = key -> {
+            if (requests.getAndIncrement() > 0) return false;
+            throw new BlobException(BlobException.Kind.THROTTLED, key, null);
+        };
+        return requests;
     }
 
     private CatalogService.Change change(SharedCatalog node) {
@@ -113,7 +168,7 @@ final class FootingTest {
         catalog.standOn(new SharedCatalog.Footing() {
             @Override
             public boolean isLiveMember() {
-                return true;
+                return live;
             }
 
             @Override

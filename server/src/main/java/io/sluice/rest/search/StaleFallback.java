@@ -57,7 +57,7 @@ final class StaleFallback {
     /** One at a time, however many searches ask. */
     private synchronized CompletableFuture<Boolean> read() {
         if (reading.isDone()) {
-            reading = resolver.latest()
+            reading = resolver.lookUp(catalog -> catalog)
                     .orTimeout(CATALOG_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
                     .handle((_, failure) -> {
                         catalogIsLate = failure != null;
