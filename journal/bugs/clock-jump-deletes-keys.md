@@ -6,7 +6,7 @@
 
 **Cause.** Making a key drops those that have ended, and it judged that by one reading of the wall clock.
 
-**Fix.** It goes by the slowest that the process's clock has been in the last day, as snapshots and histories do. A node whose clock is ahead from its start can still drop keys early. That node also refuses those keys, so it does not go unnoticed.
+**Fix.** It goes by the slowest that the process's clock has been in the last day, as snapshots and histories do. A clock that is ahead from its start needed [a second clock](one-wrong-clock-deletes.md).
 
 **Cost.** After a clock that was behind, expired keys may make room a day later.
 

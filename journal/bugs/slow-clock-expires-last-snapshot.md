@@ -8,7 +8,7 @@
 
 **Fix.** The controller has watched such a snapshot appear, so once its clock is right it knows the stamp to be too old, and stores a later one. The week after a deletion also never starts before the snapshot's own stamp, which covers a clock that is only put right by the restart.
 
-**What stays.** A snapshot that is both taken and left under a slow clock, which no running controller ever sees put right, still looks that much older. Nothing in the bucket says otherwise. Counting only watched time would close that, but a cluster that restarts often would then never delete a snapshot.
+**What stayed.** A snapshot that was both taken and left under a slow clock, which no running controller ever saw put right, still looked that much older. That took [a second clock](one-wrong-clock-deletes.md).
 
 **Cost.** A controller whose clock steps ahead makes its newest stamps later, which can only keep snapshots longer.
 

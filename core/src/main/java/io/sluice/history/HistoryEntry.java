@@ -24,6 +24,7 @@ public sealed interface HistoryEntry {
      * @param opensTerm the entries before it may not lead up to it, since a checkpoint can have records that never reached the log
      * @param mapping has every field that the checkpoint uses
      * @param oldestMapping no later record names a lower version
+     * @param keptFromMillis the stamp by which it expires, which a primary's slow clock does not make earlier. 0 below feature level 4
      */
     @Tag(0)
     record Waypoint(
@@ -32,7 +33,8 @@ public sealed interface HistoryEntry {
             Pointer checkpoint,
             List<String> keys,
             MappingId mapping,
-            long oldestMapping)
+            long oldestMapping,
+            @Tag(1) long keptFromMillis)
             implements HistoryEntry {
         /** Successive waypoints have most of their keys in common. */
         public Waypoint {

@@ -70,6 +70,8 @@ final class FollowerPins {
                         < GRACES_OF_LOADING * node.cleanupGraceMillis();
         String holder = Region.PIN_HOLDER + source + "/" + index.uuid() + suffix;
         return (keepsFiles ? Pin.of(holder, new PinnedObjects.OfIndices(Set.of(source))) : Pin.of(holder))
-                .expiring(Math.max(0, node.fibers().wallMillis()), GRACES_OF_LIFE * node.cleanupGraceMillis());
+                .expiring(
+                        Math.max(0, node.fibers().wallReadings().latestNow()),
+                        GRACES_OF_LIFE * node.cleanupGraceMillis());
     }
 }

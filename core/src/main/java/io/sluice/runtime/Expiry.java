@@ -8,7 +8,7 @@ import java.util.Map;
 /**
  * The one rule by which stored things expire, made so that a wrong clock can only keep them longer. A thing is older than some age
  * once it has been <i>watched</i> for that long on the clock that never jumps. Only one that was there before the watch began is also
- * judged by its stamp, and then by the slowest that the process's wall clock has lately been. Not thread-safe.
+ * judged by its stamp, and then both the process's wall clock and the store's must find it old. Not thread-safe.
  */
 public final class Expiry<K> {
     /** In grace periods of cleanup, which makes ten minutes. */
@@ -45,7 +45,7 @@ public final class Expiry<K> {
         begun = true;
     }
 
-    /** The stamp says when the thing was made, by the wall clock of any machine. */
+    /** The stamp says when the thing was made, by the {@link WallReadings#latestNow} of any node. */
     public boolean isOlder(K thing, long stampMillis, long ageMillis) {
         Sighting first = sightings.get(thing);
         if (first == null) return false;

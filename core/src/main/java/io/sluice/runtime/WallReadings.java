@@ -5,7 +5,10 @@ import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Where a process's wall clock has lately been, so that a step of it does not pass for time. Each call reads it. Thread-safe. */
+/**
+ * Where a process's wall clock has lately been, and what the blob store's shows. A step of the first does not pass for time, and neither
+ * clock alone can make a thing look old. Each call reads the process's clock. Thread-safe.
+ */
 public final class WallReadings {
     static final WallReadings SYSTEM = new WallReadings(Clock.SYSTEM);
 
@@ -14,33 +17,46 @@ public final class WallReadings {
     /** A day's, if the clock is read in each. */
     private static final int PERIODS_REMEMBERED = 144;
 
+    private static final long UNHEARD = Long.MIN_VALUE;
+
     private final Clock clock;
 
     /** How far the wall clock was ahead of the other, by the number of the period. */
     private final NavigableMap<Long, LongSummaryStatistics> offsets = new TreeMap<>();
 
+    /** The same of the store's clock, by its last reply. */
+    private volatile long storeOffset = UNHEARD;
+
     public WallReadings(Clock clock) {
         this.clock = clock;
     }
 
-    /** The time, should the slowest of the remembered readings be right. Whatever deletes by the clock goes by this. */
+    /** A reply of the store has just come with that date. */
+    public void onStoreTime(long wallMillis) {
+        storeOffset = wallMillis - clock.millis();
+    }
+
+    /**
+     * The time, should the store's clock or the slowest of the remembered readings be right. Whatever deletes by the clock goes by this.
+     * It is 0 until the store has told its time.
+     */
     public synchronized long earliestNow() {
         long now = read();
+        long store = storeOffset;
+        if (store == UNHEARD) return 0;
         return now
                 + offsets.values().stream()
                         .mapToLong(LongSummaryStatistics::getMin)
-                        .min()
-                        .orElseThrow();
+                        .reduce(store, Math::min);
     }
 
-    /** The stamp for a new thing, which a clock that has just been set back does not make look old. */
+    /** The stamp for a new thing that will expire, which a clock that is behind or has just been set back does not make look old. */
     public synchronized long latestNow() {
         long now = read();
         return now
                 + offsets.tailMap(Math.floorDiv(now, PERIOD_MILLIS) - 1).values().stream()
                         .mapToLong(LongSummaryStatistics::getMax)
-                        .max()
-                        .orElseThrow();
+                        .reduce(storeOffset, Math::max);
     }
 
     /** Returns the time by the clock that never jumps. */

@@ -3,10 +3,13 @@ package io.sluice.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.WallReadings;
 import io.sluice.source.Wildcards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -136,16 +139,21 @@ final class KeyringTest {
                 .contains(storefront);
     }
 
-    /** A known issue: all the readings of such a process agree. */
     @Test
-    void aClockThatIsAheadFromTheStartDropsValidKeys() {
+    void aKeyIsDroppedOnlyIfTheStoresClockAgreesThatItHasExpired() {
         ApiKey storefront = new KeyOrder("k", roles(READER), "{}", 7 * DAY, 0)
                 .carryOut(KeySecret.random(random), "admin", ADMIN, Keyring.EMPTY, 1);
         Keyring keys = Keyring.EMPTY.with(storefront, true, 1, _ -> false);
-        assertThat(keys.with(large("admin", 30 * DAY), true, 30 * DAY, _ -> false)
-                        .keys())
-                .as("an expected failure. If it is fixed, require the key and take it off the known issues")
-                .doesNotContain(storefront);
+        WallReadings ahead = new WallReadings(Clock.SYSTEM);
+        ApiKey other = large("admin", System.currentTimeMillis());
+        Supplier<List<ApiKey>> left =
+                () -> keys.with(other, true, ahead.earliestNow(), _ -> false).keys();
+
+        assertThat(left.get()).as("before the store has told its time").contains(storefront);
+        ahead.onStoreTime(2);
+        assertThat(left.get()).contains(storefront);
+        ahead.onStoreTime(30 * DAY);
+        assertThat(left.get()).containsExactly(other);
     }
 
     @Test

@@ -109,7 +109,7 @@ final class RewindPlanTest {
 
     private static HistoryEntry waypoint(long second, boolean opensTerm) {
         Pointer checkpoint = new Pointer(new CheckpointId(1, 1), new Extent("key", 0, 0), 0);
-        return new HistoryEntry.Waypoint(second * 1000, opensTerm, checkpoint, List.of("key"), MAPPING, 1);
+        return new HistoryEntry.Waypoint(second * 1000, opensTerm, checkpoint, List.of("key"), MAPPING, 1, 0);
     }
 
     private static HistoryEntry chapter(long first, long last) {

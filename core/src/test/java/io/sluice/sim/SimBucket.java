@@ -36,6 +36,9 @@ public final class SimBucket {
     private @Nullable Observer observer;
     private long ids;
 
+    /** Of the true time, in the dates of its replies. */
+    long clockAheadMillis;
+
     void observe(@Nullable Observer next) {
         observer = next;
     }

@@ -264,6 +264,40 @@ final class HistoryFaultsTest {
         instants.forEach(this::rewind);
     }
 
+    @Test
+    void aClockThatIsAheadFromTheStartExpiresNothing() {
+        retain("1h");
+        writeFor(4);
+        rig.world.runFor(40_000);
+        writeFor(4);
+        rig.world.runFor(40_000);
+        restartWithClockAhead(DAY);
+        rig.world.runFor(120_000);
+        rig.node.fibers().jumpWallClock(-DAY);
+        instants.forEach(this::rewind);
+    }
+
+    @Test
+    void whatIsWrittenUnderASlowClockIsKeptForItsRetention() {
+        restartWithClockAhead(-DAY);
+        retain("1h");
+        for (int round = 0; round < 3; round++) {
+            writeFor(4);
+            rig.world.runFor(40_000);
+        }
+        List<String> had = chapters();
+        restartWithClockAhead(0);
+        rig.world.runFor(120_000);
+        assertThat(chapters()).isNotEmpty().containsAll(had);
+    }
+
+    private void restartWithClockAhead(long millis) {
+        restartAfter(() -> {
+            rig.node.restart();
+            rig.node.fibers().jumpWallClock(millis);
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"source", "other"})
     void aLostSlotCostsRewindsOnlyIfItHadRecordsOfTheShard(String owner) {

@@ -130,22 +130,35 @@ final class ScheduleSimulationTest implements SimBucket.Observer {
         assertThat(taken.values()).anyMatch(each -> each.indexUuid().equals(uuid));
     }
 
-    /** A known issue: no running controller ever sees the clock put right, so nothing says that the stamp is too old. */
-    @Test
-    void aSnapshotThatIsTakenAndLeftUnderASlowClockExpiresEarly() {
+    /** No running controller ever sees the clock put right. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSnapshotThatIsTakenAndLeftUnderOneSlowClockKeepsItsTime(boolean isTheStores) {
         rig = new BackupRig(0, directory);
         rig.bucket.observe(this);
         recreate();
-        rig.restartAfter(() -> {
-            rig.node.restart();
-            rig.node.fibers().jumpWallClock(-8 * DAY);
-        });
+        restartWithClocks(isTheStores ? 0 : -8 * DAY, isTheStores ? -8 * DAY : 0);
         rig.world.runFor(4 * INTERVAL_MILLIS);
         changeBetweenSnapshots(catalog -> catalog.without(catalog.byUuid(uuid)));
         rig.world.runFor(200_000);
-        assertThat(snapshotsAfter(0))
-                .as("an expected failure. If it is fixed, require one and take it off the known issues")
-                .isZero();
+        assertThat(List.of(snapshotsAfter(0), snapshotsAfter(6 * DAY), snapshotsAfter(8 * DAY)))
+                .containsExactly(1, 1, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneClockThatIsAheadFromTheStartExpiresNothing(boolean isTheStores) {
+        rig = new BackupRig(0, directory);
+        rig.bucket.observe(this);
+        recreate();
+        retain(600_000);
+        rig.world.runFor(4 * INTERVAL_MILLIS);
+        restartWithClocks(isTheStores ? 0 : 8 * DAY, isTheStores ? 8 * DAY : 0);
+        rig.world.runFor(200_000);
+        assertThat(expired).isZero();
+        rig.world.runFor(500_000);
+        assertThat(expired).isPositive();
+        assertThat(violations).isEmpty();
     }
 
     @Test
@@ -221,12 +234,17 @@ final class ScheduleSimulationTest implements SimBucket.Observer {
 
     /** The node has been down for that long. */
     private int snapshotsAfter(long millis) {
-        rig.restartAfter(() -> {
-            rig.node.restart();
-            rig.node.fibers().jumpWallClock(millis);
-        });
+        restartWithClocks(millis, millis);
         rig.world.runFor(60_000);
         return taken.size();
+    }
+
+    private void restartWithClocks(long nodesAheadMillis, long storesAheadMillis) {
+        rig.restartAfter(() -> {
+            rig.bucket.clockAheadMillis = storesAheadMillis;
+            rig.node.restart();
+            rig.node.fibers().jumpWallClock(nodesAheadMillis);
+        });
     }
 
     private void recreate() {

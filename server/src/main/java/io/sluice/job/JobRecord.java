@@ -5,11 +5,13 @@ import io.sluice.access.ApiKey;
 import io.sluice.access.Grants;
 import io.sluice.access.IndexPrivilege;
 import io.sluice.access.Rights;
+import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Envelope;
 import io.sluice.json.Json;
 import io.sluice.load.Caller;
+import io.sluice.runtime.Clock;
 import io.sluice.schema.Appended;
 import io.sluice.schema.Fixed64;
 import io.sluice.schema.Tag;
@@ -100,7 +102,16 @@ public record JobRecord(
         }
     }
 
-    public record Ending(long atMillis, ObjectNode result) {
+    /** @param keptFromMillis the stamp by which it expires, which its node's slow clock does not make earlier. 0 below feature level 4 */
+    public record Ending(
+            long atMillis, ObjectNode result, @Tag(1) long keptFromMillis) {
+        static Ending now(ObjectNode result) {
+            long keptFrom = Formats.atLevel(Formats.LINEAGE_LEVEL)
+                    ? Clock.SYSTEM.wallReadings().latestNow()
+                    : 0;
+            return new Ending(System.currentTimeMillis(), result, keptFrom);
+        }
+
         /** Throws the result's error, for a client that has waited for it. */
         public static ObjectNode requireSuccess(ObjectNode result) {
             if (!result.has("error")) return result;
@@ -117,13 +128,13 @@ public record JobRecord(
                     .put("type", "illegal_state_exception")
                     .put("reason", "the job cannot go on, and what it has done so far stays: " + cause);
             result.putObject("response");
-            return new Ending(System.currentTimeMillis(), result);
+            return now(result);
         }
     }
 
     /** Takes the place of a record that its node has not stored, so that it never can. */
-    static JobRecord neverBegun(long id, long nowMillis) {
-        return standIn(id, new Ending(nowMillis, Json.object()));
+    static JobRecord neverBegun(long id) {
+        return standIn(id, Ending.now(Json.object()));
     }
 
     /** For a job of which nothing is known but its id, and how it ended. */

@@ -148,7 +148,7 @@ final class JobRunners {
     private JobRecord.Ending endingOf(JobRecord.Label label, JobKind kind, byte[] order, JobRun run) {
         try {
             ObjectNode result = kind.run(order, run);
-            return new JobRecord.Ending(System.currentTimeMillis(), result);
+            return JobRecord.Ending.now(result);
         } catch (RuntimeException | Error e) {
             Throwable cause = Failures.unwrap(e);
             boolean mayPass = closed

@@ -127,8 +127,7 @@ final class JobSupervisor {
     }
 
     private Stored<JobRecord> endWithoutRecord(JobStore patient, long id) {
-        if (!registry.known().contains(id))
-            return patient.createRecord(JobRecord.neverBegun(id, System.currentTimeMillis()));
+        if (!registry.known().contains(id)) return patient.createRecord(JobRecord.neverBegun(id));
         Stored<JobRecord> stored = patient.createRecord(JobStore.withoutRecord(id));
         if (stored.value().reportsLoss()) onDamaged.accept(id);
         return stored;
@@ -192,7 +191,8 @@ final class JobSupervisor {
         each(old, (patient, id) -> {
             boolean hasExpired = patient.record(id)
                     .map(job -> job.value().ending())
-                    .filter(ending -> nowMillis - ending.atMillis() > KEEP_RESULTS.toMillis())
+                    .filter(ending ->
+                            nowMillis - Math.max(ending.atMillis(), ending.keptFromMillis()) > KEEP_RESULTS.toMillis())
                     .isPresent();
             if (hasExpired) patient.deleteRecord(id);
             return hasExpired;

@@ -61,6 +61,7 @@ import io.sluice.rest.byquery.ByQueryEndpoints;
 import io.sluice.rest.document.DocumentEndpoints;
 import io.sluice.rest.guard.Guard;
 import io.sluice.rest.search.SearchEndpoints;
+import io.sluice.runtime.Clock;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Scheduler;
 import io.sluice.runtime.ThreadFibers;
@@ -140,7 +141,7 @@ final class Node {
                 ledger,
                 security);
 
-        BlobStore urgent = new S3BlobStore(store);
+        BlobStore urgent = new S3BlobStore(store).tellingTime(Clock.SYSTEM.wallReadings()::onStoreTime);
         BlobStore bulk = new S3BlobStore(store);
         // Moving merged segments takes a core for each few hundred MB/s, and no search or write waits for it.
         DownloadBrake brake =

@@ -32,6 +32,7 @@ import io.sluice.runtime.Expiry;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
 import io.sluice.runtime.ThreadFibers;
+import io.sluice.runtime.WallReadings;
 import io.sluice.sim.InstantStore;
 import io.sluice.transport.Transport;
 import io.sluice.write.FakeCatalog;
@@ -255,7 +256,7 @@ class JobServiceTest {
             run.putPart("part", new byte[1]);
             return Json.object();
         });
-        long expiry = job.ending().get().atMillis() + JobSupervisor.KEEP_RESULTS.toMillis();
+        long expiry = job.ending().get().keptFromMillis() + JobSupervisor.KEEP_RESULTS.toMillis();
         second.supervisor().resumeOrphans();
         second.supervisor().sweepResults(clockThatShows(expiry, expiry));
         second.supervisor().sweepResults(clockThatShows(System.currentTimeMillis(), 2 * expiry));
@@ -264,23 +265,47 @@ class JobServiceTest {
         assertThat(store.keys()).isEmpty();
     }
 
-    /** It has shown the first time at the start of its trial, and shows the second at the end. */
-    private static Expiry<Long> clockThatShows(long firstMillis, long thenMillis) {
-        AtomicLong elapsed = new AtomicLong();
-        Expiry<Long> ages = new Expiry<>(
-                new Clock() {
-                    @Override
-                    public long millis() {
-                        return elapsed.get();
-                    }
+    @Test
+    void noSingleClockExpiresAResult() {
+        long week = JobSupervisor.KEEP_RESULTS.toMillis();
+        Fibers fibers = new ThreadFibers();
+        JobStore jobs = new JobStore(fibers, new Bucket(fibers, _ -> store, Bucket.PART_BYTES), () -> true);
+        var _ = jobs.createRecord(JobRecord.standIn(1, new JobRecord.Ending(1, Json.object(), 2 * week)));
+        second.supervisor().sweepResults(clockThatShows(2 * week, 2 * week));
+        second.supervisor().sweepResults(clocksThatShow(4 * week, 4 * week, 2 * week));
+        assertThat(store.keys()).hasSize(1);
+        second.supervisor().sweepResults(clockThatShows(4 * week, 4 * week));
+        assertThat(store.keys()).isEmpty();
+    }
 
-                    @Override
-                    public long wallMillis() {
-                        return elapsed.get() == 0 ? firstMillis : thenMillis;
-                    }
-                },
-                1);
+    private static Expiry<Long> clockThatShows(long firstMillis, long thenMillis) {
+        return clocksThatShow(firstMillis, thenMillis, thenMillis);
+    }
+
+    /** The node's has shown the first time at the start of its trial, and shows the second at the end. */
+    private static Expiry<Long> clocksThatShow(long firstMillis, long thenMillis, long storesMillis) {
+        AtomicLong elapsed = new AtomicLong();
+        Clock clock = new Clock() {
+            private final WallReadings readings = new WallReadings(this);
+
+            @Override
+            public long millis() {
+                return elapsed.get();
+            }
+
+            @Override
+            public long wallMillis() {
+                return elapsed.get() == 0 ? firstMillis : thenMillis;
+            }
+
+            @Override
+            public WallReadings wallReadings() {
+                return readings;
+            }
+        };
+        Expiry<Long> ages = new Expiry<>(clock, 1);
         elapsed.set(1);
+        clock.wallReadings().onStoreTime(storesMillis);
         return ages;
     }
 

@@ -215,7 +215,11 @@ public final class SimStore implements BlobStore {
         } else {
             world.after(arrival, () -> {
                 Consumer<CompletableFuture<T>> outcome = apply(effect);
-                process.deliver(latency - arrival, () -> outcome.accept(reply));
+                long date = world.now() + bucket.clockAheadMillis;
+                process.deliver(latency - arrival, () -> {
+                    process.wallReadings().onStoreTime(date);
+                    outcome.accept(reply);
+                });
             });
         }
         return reply;

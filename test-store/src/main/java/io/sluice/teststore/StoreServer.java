@@ -11,6 +11,7 @@ import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.PemKeyCertOptions;
@@ -19,6 +20,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.time.Instant;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -26,6 +28,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.utils.DateUtils;
 
 /** A running store: listens, and gives each request a virtual thread. */
 public final class StoreServer implements Closeable {
@@ -138,6 +141,8 @@ public final class StoreServer implements Closeable {
     }
 
     private void dispatch(HttpServerRequest request) {
+        // Nodes let nothing expire by their own clocks alone.
+        request.response().putHeader(HttpHeaders.DATE, DateUtils.formatRfc822Date(Instant.now()));
         S3Exchange exchange = new S3Exchange(request);
         requestThreads.execute(() -> {
             try {

@@ -10,7 +10,7 @@ import software.amazon.awssdk.http.HttpExecuteResponse;
 import software.amazon.awssdk.http.SdkHttpClient;
 
 /** A connection pool whose requests the current {@link Call} can abort. */
-record CallConnections(SdkHttpClient pool) implements SdkHttpClient {
+record CallConnections(SdkHttpClient pool, ReplyDates dates) implements SdkHttpClient {
     private static final int MAX_ERROR_BYTES = 64 << 10;
 
     @Override
@@ -23,6 +23,7 @@ record CallConnections(SdkHttpClient pool) implements SdkHttpClient {
             public HttpExecuteResponse call() throws IOException {
                 HttpExecuteResponse reply = prepared.call();
                 call.onReply();
+                dates.onReply(reply.httpResponse());
                 int status = reply.httpResponse().statusCode();
                 if (status != 412) return status >= 400 && status < 500 ? whole(reply) : reply;
                 // MinIO closes the connection after a failed condition without saying so. Back in the pool, it would

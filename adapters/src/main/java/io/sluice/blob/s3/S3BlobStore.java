@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import javax.xml.stream.XMLInputFactory;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
     private final IntConsumer pace;
     private final Duration stallTimeout;
     private final StallTimeout learnt;
+    private final ReplyDates dates = new ReplyDates();
     private final SdkHttpClient http;
     private final List<S3Client> partitions;
 
@@ -66,8 +68,14 @@ public final class S3BlobStore implements BlobStore, Closeable {
         bucket = settings.bucket();
         stallTimeout = settings.stallTimeout();
         learnt = new StallTimeout(stallTimeout);
-        http = SdkClients.http(settings);
+        http = SdkClients.http(settings, dates);
         partitions = SdkClients.s3(settings, http);
+    }
+
+    /** From now on the listener hears what the store's clock shows, in milliseconds since 1970, as its replies come. */
+    public S3BlobStore tellingTime(LongConsumer listener) {
+        dates.tell(listener);
+        return this;
     }
 
     @Override

@@ -35,7 +35,7 @@ final class SdkClients {
 
     private SdkClients() {}
 
-    static SdkHttpClient http(S3Settings settings) {
+    static SdkHttpClient http(S3Settings settings, ReplyDates dates) {
         Apache5HttpClient.Builder builder = Apache5HttpClient.builder()
                 .maxConnections(settings.maxConnections())
                 .dnsResolver(new StoreAddresses(SystemDefaultDnsResolver.INSTANCE))
@@ -45,7 +45,7 @@ final class SdkClients {
                 .socketTimeout(Duration.ZERO)
                 .tlsSocketStrategy(patientTls(settings.trustedCa()))
                 .expectContinueEnabled(false);
-        return new CallConnections(builder.build());
+        return new CallConnections(builder.build(), dates);
     }
 
     /**

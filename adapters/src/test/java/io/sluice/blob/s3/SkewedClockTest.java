@@ -70,6 +70,16 @@ final class SkewedClockTest {
     }
 
     @Test
+    void theDateOfAReplyIsTheStoresTime() {
+        List<Long> told = new CopyOnWriteArrayList<>();
+        try (S3BlobStore store =
+                storeThat(request -> fail(request, 404, "NoSuchKey")).tellingTime(told::add)) {
+            assertThatThrownBy(() -> store.get("key").join()).hasCauseInstanceOf(BlobException.class);
+        }
+        assertThat(told).containsExactly(storeTime.toEpochSecond() * 1_000);
+    }
+
+    @Test
     void aWriteWhoseReplyIsLostIsNotSentAgain() {
         try (S3BlobStore store = storeThat(request -> request.connection().close())) {
             assertThatThrownBy(() -> put(store)).hasCauseInstanceOf(BlobException.class);

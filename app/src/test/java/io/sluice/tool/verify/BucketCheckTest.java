@@ -194,7 +194,7 @@ class BucketCheckTest {
         bucket = KeptBucket.load("0.4.0");
         Head.Entry entry = bucket.liveHead().entries().getFirst();
         var point = new HistoryEntry.Waypoint(
-                1, true, entry.checkpoint(), List.of(), new HistoryContext.MappingId(0, 7), 0);
+                1, true, entry.checkpoint(), List.of(), new HistoryContext.MappingId(0, 7), 0, 0);
         String list = Keys.history(entry.shard());
         bucket.objects().put(Keys.spareHistory(entry.shard()), HistoryManifest.NONE.encode());
         assertDamage(list + " is missing");
@@ -220,7 +220,7 @@ class BucketCheckTest {
         bucket = KeptBucket.load("0.4.0");
         Head.Entry entry = bucket.liveHead().entries().getFirst();
         var point = new HistoryEntry.Waypoint(
-                1, true, entry.checkpoint(), List.of(), new HistoryContext.MappingId(0, 7), 0);
+                1, true, entry.checkpoint(), List.of(), new HistoryContext.MappingId(0, 7), 0, 0);
         long earlierTerm = entry.checkpoint().id().term() - 1;
         for (String key : List.of(Keys.history(entry.shard()), Keys.spareHistory(entry.shard())))
             bucket.objects().put(key, new HistoryManifest(1, earlierTerm, "writer", 0, 0, List.of(point)).encode());

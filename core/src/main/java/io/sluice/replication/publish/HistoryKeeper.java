@@ -1,6 +1,7 @@
 package io.sluice.replication.publish;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Formats;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.HealthNotice;
 import io.sluice.blob.Priority;
@@ -332,12 +333,15 @@ final class HistoryKeeper {
     private void expire(long retentionMillis) {
         expiredAt = node.now();
         stored.check(queued);
-        long now = waypointAges.earliestNow();
+        long now = node.fibers().wallMillis();
         long age = retentionMillis + node.cleanupGraceMillis();
         store(
                 queued,
                 history -> history.expiredAt(
-                        now, age, point -> waypointAges.isOlder(point.atMillis(), point.atMillis(), age)));
+                        now,
+                        age,
+                        point -> waypointAges.isOlder(
+                                point.atMillis(), Math.max(point.atMillis(), point.keptFromMillis()), age)));
     }
 
     private void watchWaypoints() {
@@ -393,7 +397,9 @@ final class HistoryKeeper {
         waypointAt = node.now();
         bytesAtWaypoint = chapters.plainBytes();
         lastWaypoint = manifest.id();
-        return new Waypoint(stamp, opensTerm, pinned.checkpoint(), pinned.keys(), mapping, manifest.mappingVersion());
+        long keptFrom = Formats.atLevel(Formats.LINEAGE_LEVEL) ? waypointAges.latestNow() : 0;
+        return new Waypoint(
+                stamp, opensTerm, pinned.checkpoint(), pinned.keys(), mapping, manifest.mappingVersion(), keptFrom);
     }
 
     private void onStoring(String key) {

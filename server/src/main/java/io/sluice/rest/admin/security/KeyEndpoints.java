@@ -207,7 +207,7 @@ record KeyEndpoints(KeyringEditor keyring, JobService jobs) {
                 keys -> {
                     List<ApiKey> chosen = choice.among(keys, request.user());
                     found.set(keys.withOffspring(chosen));
-                    return keys.revoking(chosen, System.currentTimeMillis(), keepsJobs);
+                    return keys.revoking(chosen, Clock.SYSTEM.wallReadings().latestNow(), keepsJobs);
                 },
                 () -> revoked(choice.ids(), Objects.requireNonNull(found.get())));
     }
