@@ -551,6 +551,31 @@ class AccessIT {
     }
 
     @Test
+    void noTaskKeepsAValueThatItsScriptHasPutElsewhere() {
+        admin.send("PUT /moved-1/_doc/1?refresh", "{'card':'" + SECRET + "'}").ok();
+        admin.send("PUT /moved-2", "{'aliases':{'moved-routed':{'routing':'a'}}}")
+                .ok();
+        String copy = "{'source':{'index':'moved-1'},'dest':{'index':'moved-routed'%s},'script':'%s'}";
+        for (Response answer : List.of(
+                admin.send(
+                        "POST /moved-1/_update_by_query?wait_for_completion=false",
+                        "{'script':'ctx[ctx._source.card]=1'}"),
+                admin.send("POST /_reindex?wait_for_completion=false", copy.formatted("", "ctx[ctx._source.card]=1")),
+                admin.send(
+                        "POST /_reindex?wait_for_completion=false",
+                        copy.formatted("", "ctx._routing=ctx._source.card")),
+                admin.send(
+                        "POST /_reindex?wait_for_completion=false&require_alias=true",
+                        copy.formatted("", "ctx._index=ctx._source.card")))) {
+            JsonNode ended = admin.send(
+                            "GET /_tasks/" + answer.ok().path("task").asText() + "?wait_for_completion")
+                    .ok();
+            assertThat(ended.at("/response/failures/0/id").asText()).isEqualTo("1");
+            assertThat(ended.toString()).doesNotContain(SECRET);
+        }
+    }
+
+    @Test
     void hiddenFieldsStayHiddenFromAKeyThatWritesElsewhere() {
         admin.send("PUT /g-items", "{'mappings':{'_source':{'excludes':['cost']}}}")
                 .ok();

@@ -102,7 +102,11 @@ public record JobRecord(
         }
     }
 
-    /** @param keptFromMillis the stamp by which it expires, which its node's slow clock does not make earlier. 0 below feature level 4 */
+    /**
+     * When and how it ended.
+     *
+     * @param keptFromMillis the stamp by which it expires, which its node's slow clock does not make earlier. 0 below feature level 4
+     */
     public record Ending(
             long atMillis, ObjectNode result, @Tag(1) long keptFromMillis) {
         static Ending now(ObjectNode result) {

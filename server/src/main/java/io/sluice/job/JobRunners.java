@@ -15,6 +15,7 @@ import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
+import io.sluice.write.StoredValues;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -162,7 +163,8 @@ final class JobRunners {
             } catch (RuntimeException again) {
                 LOG.warn("job {} ends without shutting out its earlier runners: {}", run.id(), again.toString());
             }
-            return JobRecord.Ending.givenUp("it failed " + RepeatedFailures.MOST + " times in a row with " + cause);
+            return JobRecord.Ending.givenUp(
+                    "it failed " + RepeatedFailures.MOST + " times in a row with " + StoredValues.describe(cause));
         }
     }
 

@@ -91,10 +91,14 @@ public record JobCounts(long created, long updated, long deleted, long noops, lo
                 deleted,
                 noops,
                 conflicts,
-                failures.stream()
-                        .map(failure ->
-                                new Mishap(failure.index(), failure.id(), StoredValues.withheldFrom(failure.cause())))
-                        .toList());
+                failures.stream().map(JobCounts::withoutValues).toList());
+    }
+
+    /** A failure of the whole job can quote only its query, which makes it a 400. */
+    private static Mishap withoutValues(Mishap failure) {
+        int status = failure.cause().status();
+        if (failure.id() == null && status > 400 && status < 500) return failure;
+        return new Mishap(failure.index(), failure.id(), StoredValues.withheldFrom(failure.cause()));
     }
 
     public long written() {

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class StoredValuesTest {
@@ -86,7 +87,8 @@ final class StoredValuesTest {
             strings = {
                 "Integer.parseInt(ctx._source.name)",
                 "if (ctx._source.name == 'zq9mark') ctx._source.none.length()",
-                "ctx.op = ctx._source.name"
+                "ctx.op = ctx._source.name",
+                "ctx[ctx._source.name] = 1"
             })
     void noScriptsFailureQuotesAValueOrTheScript(String source) {
         SluiceException failure = catchThrowableOfType(
@@ -108,6 +110,26 @@ final class StoredValuesTest {
                     .isEqualTo(Errors.cause(each).findPath("offset"));
             assertThat(StoredValues.withheldFrom(withheld).reason()).isEqualTo(withheld.reason());
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            400 | illegal_argument_exception | the alias has index routing associated with it [a], and was provided with [X] | the alias has
+            400 | illegal_argument_exception | [require_alias] request flag is [true] and [X] is not an alias | The rest
+            400 | action_request_validation_exception | Validation Failed: 1: id [X] is too long | Validation Failed: 1: id.
+            400 | parse_exception | failed to parse date field [X] with format [y] | failed to parse date field.
+            400 | a_new_exception | it doesn't take 'X' | it doesn't take.
+            400 | a_new_exception | not a number: X | not a number.
+            403 | security_exception | no permissions for "X" | no permissions for.
+            404 | index_not_found_exception | no such index [X] | no such index.
+            500 | exception | java.lang.NumberFormatException: X | java.lang.NumberFormatException.
+            """)
+    void aReasonThatIsNotKnownToBeSafeEndsWhereItFirstQuotes(int status, String type, String reason, String start) {
+        SluiceException withheld =
+                StoredValues.withheldFrom(new SluiceException(status, type, reason.replace("X", MARK)));
+
+        assertThat(withheld.reason()).startsWith(start).doesNotContain(MARK);
+        assertThat(StoredValues.withheldFrom(withheld).reason()).isEqualTo(withheld.reason());
     }
 
     private static byte[] bytes(String text) {
