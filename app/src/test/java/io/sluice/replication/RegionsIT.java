@@ -227,6 +227,26 @@ final class RegionsIT {
     }
 
     @Test
+    void aSetThatBothRegionsChangeIsKeptUnlessTheyAgree() {
+        String set = "{\"synonyms_set\": [{\"synonyms\": \"%s\"}]}";
+        WEST.call("PUT", "/_synonyms/agreed", set.formatted("tv, telly")).ok();
+        WEST.call("PUT", "/_synonyms/disputed", set.formatted("sofa, couch")).ok();
+        for (String name : List.of("agreed", "disputed"))
+            EAST.call("PUT", "/_synonyms/" + name, set.formatted("tv, telly")).ok();
+        EAST.call("PUT", "/words", "{\"settings\": {\"number_of_replicas\": 0}}").ok();
+
+        WEST.call("PUT", BASE + "words/_start", FOLLOW.replace("items-1", "words")).ok();
+
+        assertThat(WEST.get("/_synonyms/disputed").body()).contains("telly");
+        assertThat(WEST.get("/_synonyms/disputed.replaced-1").body()).contains("couch");
+        assertThat(WEST.get(BASE + "words/_status").ok().path("replaced"))
+                .extracting(JsonNode::asText)
+                .containsExactly("attachment/synonyms/disputed.replaced-1");
+        WEST.call("DELETE", "/_synonyms/disputed.replaced-1", "").ok();
+        assertThat(WEST.get(BASE + "words/_status").ok().has("replaced")).isFalse();
+    }
+
+    @Test
     void aWildcardReadsNoScratchIndex() {
         WEST.call("PUT", "/.sluice-scratch-of-a-test/_doc/1?refresh=true", "{}").ok();
         assertThat(WEST.get("/*of-a-test/_count").body()).contains("\"count\":0");

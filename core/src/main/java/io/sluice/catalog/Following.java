@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param patterns by the rule's name. Each of the leader's indices that matches one is followed
  * @param taken a fingerprint of each item as the leader last had it
- * @param sources the cluster from which each item's last change or deletion came, unless that was this one
+ * @param sources the cluster from which each item's last change or deletion came, unless that was this one. This one is named where it has
+ *     kept its own version against the one in {@code taken}, so that the leader knows that it has the only copy of that
  * @param takenFrom the leader's catalog when {@code taken} last changed. Null if that was below feature level 4
  * @param owedFences those whose promoted index has been deleted
  */
@@ -28,6 +29,8 @@ public record Following(
         @Tag(5) List<OwedFence> owedFences) {
     public static final Following NONE =
             new Following(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), null, List.of());
+
+    private static final String SCRIPT = "script/";
 
     public record LeaderState(
             @Tag(1) String cluster, @Tag(2) Ancestry.Mark mark) {}
@@ -70,7 +73,14 @@ public record Following(
     }
 
     public static String keyOfScript(String id) {
-        return "script/" + id;
+        return SCRIPT + id;
+    }
+
+    /** Scripts and search templates share their ids, so one replaces the other. Any other key is given back. */
+    public static String namesakeOf(String key) {
+        String template = keyOfAttachment(StoredScripts.TEMPLATE_KIND, "");
+        if (key.startsWith(SCRIPT)) return template + key.substring(SCRIPT.length());
+        return key.startsWith(template) ? keyOfScript(key.substring(template.length())) : key;
     }
 
     public static String keyOf(StoredTemplates.TemplateName name) {
@@ -92,7 +102,9 @@ public record Following(
         Map<String, Object> old = itemsOf(before);
         Map<String, Object> now = itemsOf(after);
         SortedMap<String, String> left = new TreeMap<>(following.sources);
-        if (!left.keySet().removeIf(key -> !Objects.equals(old.get(key), now.get(key)))) return after;
+        if (!left.entrySet()
+                .removeIf(source -> !source.getValue().equals(after.clusterUuid())
+                        && !Objects.equals(old.get(source.getKey()), now.get(source.getKey())))) return after;
         return after.with(after.extensions().with(following.having(following.taken, left, following.takenFrom)));
     }
 }

@@ -1,6 +1,8 @@
 package io.sluice.region;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.blob.Bucket;
+import io.sluice.blob.Priority;
 import io.sluice.catalog.Attachment;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
@@ -19,6 +21,7 @@ import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
 import io.sluice.runtime.SafetyTimes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -59,6 +62,7 @@ final class CatalogMirror {
     private record SetAside(long untilMillis, String why) {}
 
     private final Fibers fibers;
+    private final Bucket bucket;
     private final CatalogService catalogs;
     private final RegionHost host;
     private final Leader leader;
@@ -83,6 +87,7 @@ final class CatalogMirror {
         this.host = host;
         this.room = new CopyRoom(node.fibers(), node.memory());
         this.fibers = node.fibers();
+        this.bucket = node.bucket();
         this.catalogs = catalogs;
         this.leader = leader;
         this.turns = new Turns<>(fibers, () -> noting(() -> take((_, _) -> Order.NONE, ChangeTerms.NONE)));
@@ -210,6 +215,13 @@ final class CatalogMirror {
         try (MemoryClaim copies = room.open()) {
             store(own, theirs, order, terms.mirroring(), copies);
         }
+        Catalog stored = catalogs.current();
+        fibers.perform(() -> {
+            Set<String> known = Set.copyOf(ReplacedItems.listedIn(own));
+            for (String key : ReplacedItems.listedIn(stored)) {
+                if (!known.contains(key)) LOG.warn("both regions have changed an item, and [{}] has the version that lost", key);
+            }
+        });
     }
 
     /** @param copies pays for the leader's attachments, which are held until the change is stored */
@@ -227,14 +239,15 @@ final class CatalogMirror {
                 : catalog;
         Catalog base = fibers.call(() -> prepare.apply(own));
         Set<String> aside = Set.copyOf(setAside.keySet());
-        List<IndexMetadata> added = isOrdered
-                ? List.of()
-                : fibers.call(() -> newIndices(indices, indices.apply(base), aside)).stream()
-                        .map(index -> followerOf(theirs.catalog(), index, index.name()))
-                        .toList();
+        List<IndexMetadata> sources =
+                isOrdered ? List.of() : fibers.call(() -> newIndices(indices, indices.apply(base), aside));
+        List<IndexMetadata> added = sources.stream()
+                .map(index -> followerOf(theirs.catalog(), index, index.name()))
+                .toList();
+        Occasion occasion = added.isEmpty() ? order.occasion() : Occasion.ofStart(sources.stream(), own);
         UnaryOperator<Catalog> items = indices.hasLostItems(base)
                 ? UnaryOperator.identity()
-                : readItems(base, indices, added.isEmpty() ? order.occasion() : Occasion.START, copies);
+                : readItems(base, indices, occasion, copies);
         BiFunction<Catalog, List<IndexMetadata>, Catalog> mirror = (catalog, adding) -> {
             Catalog ordered = order.change().apply(items.apply(prepare.apply(catalog)));
             Catalog cleared = indices.withoutCancelledTargets(ordered);
@@ -299,10 +312,10 @@ final class CatalogMirror {
             return fibers.call(() -> itemsFor(theirs, own, occasion, aside));
         };
         GlobalMirror wanted = plan.get();
-        // Each is copied once more as it arrives.
+        // Each is copied once more as it arrives, and so is one of this cluster's that it is compared with.
         LongSummaryStatistics sizes =
                 wanted.needed().stream().mapToLong(Attachment::bytes).summaryStatistics();
-        room.await(copies, sizes.getSum() + Math.max(0, sizes.getMax()), SafetyTimes.REQUEST_DEADLINE);
+        room.await(copies, sizes.getSum() + 2 * Math.max(0, sizes.getMax()), SafetyTimes.REQUEST_DEADLINE);
         List<Attachment> whole = new ArrayList<>();
         for (Attachment each : wanted.needed()) {
             try {
@@ -314,8 +327,24 @@ final class CatalogMirror {
             }
         }
         GlobalMirror items = whole.size() == wanted.needed().size() ? wanted : plan.get();
+        List<Attachment> twins = fibers.call(() -> items.possibleTwins(own)).stream()
+                .filter(each -> hasTwinAmong(whole, each))
+                .toList();
         return catalog -> items.apply(
-                catalog, whole, () -> indices.apply(catalog).indices().values().iterator());
+                catalog, whole, twins, () -> indices.apply(catalog).indices().values().iterator());
+    }
+
+    /** Many send each change to both regions, which is no conflict. One that cannot be read is not worth keeping either. */
+    private boolean hasTwinAmong(List<Attachment> leaders, Attachment own) {
+        long deadline = fibers.millis() + SafetyTimes.REQUEST_DEADLINE;
+        try {
+            byte[] object = own.readWhole(bucket.requests(Priority.URGENT, () -> fibers.millis() < deadline))
+                    .object();
+            return leaders.stream()
+                    .anyMatch(each -> each.is(own.kind(), own.name()) && Arrays.equals(each.object(), object));
+        } catch (CorruptDataException _) {
+            return true;
+        }
     }
 
     /** A new index that follows that one. Its aliases come with the change that adds it. */

@@ -28,15 +28,24 @@ import java.util.stream.Stream;
 /**
  * What one catalog of the leader makes of this cluster's scripts, templates and attachments, its <i>items</i>. Only what has changed there since
  * the last look is applied, so this cluster's own stay. What the leader took from here is not taken back, since it may have changed here since.
- * If both have changed an item, both come to the same winner.
+ * If both have changed an item, both come to the same winner, and the loser is {@linkplain ReplacedItems kept} under another name.
  */
 final class GlobalMirror {
     enum Occasion {
         ROUTINE,
         /** An index begins to follow. */
         START,
+        /** The same for one that has taken over from this cluster. Of the deletions since, the leader's count and this cluster's do not. */
+        START_AFTER_PROMOTION,
         /** An index that was fenced by force begins to follow, so what this cluster has changed since it lost the lead is dropped. */
-        FOLLOWING_BACK
+        FOLLOWING_BACK;
+
+        /** For new followers of those indices of the leader. */
+        static Occasion ofStart(Stream<IndexMetadata> sources, Catalog own) {
+            boolean tookOver = sources.map(IndexMetadata::region)
+                    .anyMatch(there -> there != null && there.peer().cluster().equals(own.clusterUuid()));
+            return tookOver ? START_AFTER_PROMOTION : START;
+        }
     }
 
     /** Whose change of an item counts. The order rises. */
@@ -59,6 +68,9 @@ final class GlobalMirror {
 
     private final Set<String> kept = new TreeSet<>();
 
+    /** Those of {@link #kept} that the leader may still replace by this cluster's version. */
+    private final Set<String> overruled = new TreeSet<>();
+
     /** @param isUnreadable such an attachment is left as it is, to be tried again */
     GlobalMirror(CatalogObject leader, Catalog own, Occasion occasion, Predicate<Attachment> isUnreadable) {
         this.leader = leader;
@@ -79,10 +91,28 @@ final class GlobalMirror {
         }
         if (occasion == Occasion.FOLLOWING_BACK)
             keys.stream().filter(key -> !isSame(key, own)).forEach(changed::add);
-        else sortOut(keys, own, occasion == Occasion.START);
+        else sortOut(keys, own, occasion != Occasion.ROUTINE);
+        if (occasion == Occasion.START_AFTER_PROMOTION) settleDeletions(readable);
         namedByWhatComes(own, occasion)
                 .filter(key -> !present.containsKey(key) && readable.contains(key))
                 .forEach(changed::add);
+    }
+
+    /** This cluster may never have looked at the leader, so only the leader's notes show which of this one's items it had. */
+    private void settleDeletions(Set<String> readable) {
+        for (String key : readable) {
+            if (!present.containsKey(key) && !present.containsKey(Following.namesakeOf(key))) changed.add(key);
+        }
+        present.forEach((key, fingerprint) -> {
+            boolean isGone = !offered.containsKey(key) && !isInLeader(key);
+            if (isGone && fingerprint.equals(others.taken().get(key))) changed.add(key);
+        });
+    }
+
+    /** {@link #offered} may lack one that cannot be read. */
+    private boolean isInLeader(String key) {
+        return theirs.extensions().attachments().stream()
+                .anyMatch(each -> Following.keyOf(each).equals(key));
     }
 
     /** This cluster may have deleted such an item while nothing here named it. */
@@ -116,7 +146,7 @@ final class GlobalMirror {
         boolean takesOnlyNew = mine == Standing.SUCCESSOR && !imports;
         for (String key : keys) {
             // It is not noted as seen, since an index that begins to follow will need it.
-            if (takesOnlyNew && present.containsKey(key) && !isContested(key)) {
+            if (takesOnlyNew && present.containsKey(key) && offered.containsKey(key) && !isContested(key)) {
                 offered.compute(key, (_, _) -> ours.taken().get(key));
                 continue;
             }
@@ -126,6 +156,7 @@ final class GlobalMirror {
                                     ? wins && isContested(key)
                                     : mine == Standing.SUCCESSOR || isContested(key)));
             (stays ? kept : changed).add(key);
+            if (stays && offered.containsKey(key)) overruled.add(key);
         }
     }
 
@@ -133,6 +164,45 @@ final class GlobalMirror {
     private boolean isContested(String key) {
         return !theirs.clusterUuid().equals(ours.sources().get(key))
                 && !Objects.equals(others.taken().get(key), present.get(key));
+    }
+
+    /**
+     * The keys of this cluster's versions that are about to give way to a change which was not made from them.
+     *
+     * @param twins those of its attachments that have the content of the leader's
+     */
+    private Set<String> losers(Catalog own, List<Attachment> twins) {
+        Set<String> keys = new TreeSet<>();
+        SortedMap<String, Long> now = fingerprints(own);
+        for (String key : changed) {
+            // The leader has not changed it, and an operator has asked to drop what this cluster has.
+            if (own.clusterUuid().equals(others.sources().get(key))) continue;
+            if (!Objects.equals(now.get(key), offered.get(key))) keys.add(key);
+            String namesake = Following.namesakeOf(key);
+            if (offered.containsKey(key) && !namesake.equals(key)) keys.add(namesake);
+        }
+        keys.removeIf(key -> !now.containsKey(key) || isKnownToLeader(key, now.get(key)));
+        own.extensions().attachments().stream().filter(twins::contains).forEach(twin -> keys.remove(Following.keyOf(twin)));
+        return keys;
+    }
+
+    /** Whether the leader has had that version of this cluster's item. */
+    private boolean isKnownToLeader(String key, Long fingerprint) {
+        return theirs.clusterUuid().equals(ours.sources().get(key))
+                || (fingerprint.equals(others.taken().get(key))
+                        && !theirs.clusterUuid().equals(others.sources().get(key)));
+    }
+
+    /** This cluster's attachments that are about to lose, unless the leader's have the same content. Their tags cannot tell. */
+    List<Attachment> possibleTwins(Catalog own) {
+        Set<String> losers = losers(own, List.of());
+        return own.extensions().attachments().stream()
+                .filter(each -> losers.contains(Following.keyOf(each)))
+                .filter(each -> {
+                    Attachment winner = theirs.extensions().attachment(each.kind(), each.name());
+                    return winner != null && winner.bytes() == each.bytes();
+                })
+                .toList();
     }
 
     /** An attachment has another tag in each cluster. */
@@ -186,9 +256,14 @@ final class GlobalMirror {
         };
     }
 
-    /** @param users this cluster's indices as they will be. One that does not follow may name what the leader has deleted */
-    Catalog apply(Catalog own, List<Attachment> whole, Iterable<IndexMetadata> users) {
-        if (changesNothing()) return own;
+    /**
+     * @param twins those of {@link #possibleTwins} that have the content of the leader's
+     * @param users this cluster's indices as they will be. One that does not follow may name what the leader has deleted
+     */
+    Catalog apply(Catalog before, List<Attachment> whole, List<Attachment> twins, Iterable<IndexMetadata> users) {
+        if (changesNothing()) return before;
+        ReplacedItems losers = new ReplacedItems(before, theirs, losers(before, twins));
+        Catalog own = losers.withTexts();
         Set<String> replaced = new TreeSet<>(changed);
         Set<String> used = namedBy(users, own);
         used.addAll(namedByTemplates(own));
@@ -197,6 +272,7 @@ final class GlobalMirror {
         sources.keySet().removeAll(kept);
         sources.keySet().removeAll(changed);
         replaced.forEach(key -> sources.put(key, theirs.clusterUuid()));
+        overruled.forEach(key -> sources.put(key, own.clusterUuid()));
         // A deletion needs its note only while the leader's last look may still list the item.
         sources.keySet()
                 .removeIf(key -> !offered.containsKey(key)
@@ -216,6 +292,7 @@ final class GlobalMirror {
                 .with(own.extensions()
                         .detaching(each -> replaced.contains(Following.keyOf(each)))
                         .attaching(whole)
+.attaching(losers.attachments())
                         .with(own.extensions().following().having(offered, sources, from)));
         return StoredScripts.withOneOfEachId(own, next);
     }

@@ -34,6 +34,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's part in following another region: its importers, the operator's orders, and the controller's chores. Any thread may call it. */
@@ -145,7 +146,7 @@ public final class Regions {
                 source.region() == null ? null : source.region().promotion();
         boolean drops = promotion != null && promotion.forced() && partnerOf(source, own) != null;
         return new CatalogMirror.Order(
-                drops ? Occasion.FOLLOWING_BACK : Occasion.START,
+                drops ? Occasion.FOLLOWING_BACK : Occasion.ofStart(Stream.of(source), own),
                 catalog -> withFollower(catalog, order, source, fresh));
     }
 

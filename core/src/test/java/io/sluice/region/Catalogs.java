@@ -54,6 +54,6 @@ final class Catalogs {
     static Catalog mirrored(Catalog own, Catalog theirs, GlobalMirror.Occasion occasion) {
         Catalog next = new MirroredIndices(stored(theirs)).apply(own);
         GlobalMirror items = new GlobalMirror(stored(theirs), own, occasion, (Attachment _) -> false);
-        return items.apply(next, items.needed(), next.indices().values());
+        return items.apply(next, items.needed(), List.of(), next.indices().values());
     }
 }

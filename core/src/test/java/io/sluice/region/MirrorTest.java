@@ -154,6 +154,84 @@ final class MirrorTest {
     }
 
     @Test
+    void theVersionThatLosesIsKeptWhicheverRegionLooksFirst() {
+        Catalog east = edited(mirrored(listening(EAST), WEST), "boost", "east's second");
+        Catalog west = edited(WEST, "boost", "west's");
+        Map<String, String> both = Map.of("boost", "east's second", "boost.replaced-1", "west's");
+
+        assertThat(mirrored(west, east).scripts().sources()).isEqualTo(both);
+        Catalog eastFirst = mirrored(east, west);
+        Catalog westThen = mirrored(west, eastFirst);
+        assertThat(westThen.scripts().sources()).isEqualTo(both);
+        assertThat(mirrored(eastFirst, westThen).scripts().sources()).isEqualTo(both);
+
+        Catalog again = mirrored(edited(westThen, "boost", "west's second"), edited(east, "boost", "third"));
+        assertThat(ReplacedItems.listedIn(again)).containsExactly("script/boost.replaced-1", "script/boost.replaced-2");
+    }
+
+    @Test
+    void changesInTurnAndEqualOnesLeaveNoCopy() {
+        Catalog west = edited(WEST, "boost", "west's");
+        Catalog east = mirrored(listening(EAST), west);
+        assertThat(east.scripts().sources()).isEqualTo(Map.of("boost", "west's"));
+
+        for (Catalog each : List.of(west, edited(west, "boost", "next")))
+            assertThat(mirrored(each, edited(east, "boost", "next")).scripts().sources())
+                    .isEqualTo(Map.of("boost", "next"));
+    }
+
+    @Test
+    void whatBothChangedAroundAForcedPromotionIsKeptWhenTheOldLeaderFollows() {
+        Catalog west = edited(forced(WEST, "shop-1"), "boost", "west's");
+
+        Catalog east = mirrored(edited(EAST, "boost", "behind the cut"), west, GlobalMirror.Occasion.FOLLOWING_BACK);
+
+        assertThat(east.scripts().sources()).isEqualTo(Map.of("boost", "west's", "boost.replaced-1", "behind the cut"));
+    }
+
+    @Test
+    void aTemplateThatLosesMatchesNoIndexAndKeepsItsComponent() {
+        var part = new TemplateName(TemplateKind.COMPONENT, "part");
+        var name = new TemplateName(TemplateKind.COMPOSABLE, "shop");
+        Catalog west = mirrored(WEST, EAST.with(EAST.templates().with(part, "{}")));
+        west = west.with(west.templates().with(name, "{\"index_patterns\":[\"*\"],\"composed_of\":[\"part\"]}"));
+
+        Catalog next = lawfullyMirrored(west, EAST.with(EAST.templates().with(name, "{}")));
+
+        assertThat(next.templates().bodies())
+                .containsKey(part)
+                .containsEntry(name, "{}")
+                .containsEntry(
+                        new TemplateName(TemplateKind.COMPOSABLE, "shop.replaced-1"),
+                        "{\"index_patterns\":[\"_*\"],\"composed_of\":[\"part\"]}");
+    }
+
+    @Test
+    void betweenAPromotionAndTheFollowBackOnlyTheNewLeadersDeletionsCount() {
+        Catalog before = with(EAST, "other", "east's too");
+        Catalog promoted = listening(forced(mirrored(WEST, before), "shop-1"));
+        promoted = edited(promoted, "other", "to be deleted");
+        promoted = promoted.with(promoted.scripts().without("other"));
+        Catalog fenced = before.with(before.scripts().without("boost"));
+
+        for (Catalog west : List.of(promoted, mirrored(promoted, fenced))) {
+            var occasion = GlobalMirror.Occasion.ofStart(west.indices().values().stream(), fenced);
+            Catalog east = mirrored(fenced, west, occasion);
+            assertThat(east.scripts()).isEqualTo(EAST.scripts());
+            assertThat(mirrored(west, east).scripts()).isEqualTo(EAST.scripts());
+        }
+    }
+
+    @Test
+    void anOldLeadersDeletionDoesNotCrossOnceThePromotedIndexIsGone() {
+        Catalog east = EAST.with(EAST.scripts().without("boost"));
+        Catalog west = mirrored(listening(forced(WEST, "shop-1")), east);
+
+        assertThat(mirrored(west.without(west.indices().get("shop-1")), east).scripts())
+                .isEqualTo(EAST.scripts());
+    }
+
+    @Test
     void aCancelledRebuildMakesWayForItsSecondTry() {
         IndexMetadata target = index("east", "shop-2");
         Catalog west =
@@ -330,7 +408,7 @@ final class MirrorTest {
         Catalog next = lawfullyMirrored(west, with(EAST, "front", "east's"));
 
         assertThat(next.scripts().source("front")).isEqualTo("east's");
-        assertThat(next.extensions().attachments()).isEmpty();
+        assertThat(next.extensions().attachments()).extracting(Attachment::name).containsExactly("front.replaced-1");
     }
 
     @Test

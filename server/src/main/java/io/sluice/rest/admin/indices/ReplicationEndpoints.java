@@ -18,6 +18,7 @@ import io.sluice.indices.metadata.IndexSettings;
 import io.sluice.json.Json;
 import io.sluice.region.Position;
 import io.sluice.region.Regions;
+import io.sluice.region.ReplacedItems;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
@@ -175,13 +176,20 @@ public record ReplicationEndpoints(
                             IndexResolver.single(catalog, name, scope).index();
                     if (index.isImported())
                         return regions.positionsOf(List.of(index))
-                                .thenApply(shards -> RestResponse.ok(describe(index, shards)));
+                                .thenApply(shards -> RestResponse.ok(withReplaced(describe(index, shards), catalog, scope)));
                     ObjectNode answer = describe(index, List.of());
                     IndexMetadata next = answer.has("promotion") ? Region.replacementOf(index, catalog) : null;
                     if (next != null && scope.covers(next.name()))
                         answer.withObjectProperty("promotion").put("replaced_by", next.name());
-                    return CompletableFuture.completedFuture(RestResponse.ok(answer));
+                    return CompletableFuture.completedFuture(RestResponse.ok(withReplaced(answer, catalog, scope)));
                 });
+    }
+
+    /** Items belong to no index, so a user who has only some indices is not told of them. */
+    private static ObjectNode withReplaced(ObjectNode status, Catalog catalog, Scope scope) {
+        if (scope.equals(Scope.ALL))
+            ReplacedItems.listedIn(catalog).forEach(key -> status.withArrayProperty("replaced").add(key));
+        return status;
     }
 
     /** There are no positions unless the index is imported. */

@@ -10,7 +10,7 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.SynonymSets;
 import io.sluice.error.SluiceException;
 import io.sluice.failure.Errors;
-import io.sluice.id.Uuids;
+import io.sluice.binary.Crc32c;
 import io.sluice.indices.IndexResolver;
 import io.sluice.indices.metadata.CatalogEditor;
 import io.sluice.indices.metadata.SynonymChanges;
@@ -29,7 +29,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.HexFormat;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -102,7 +102,8 @@ public final class SynonymEndpoints {
     /** A tree of the whole body would take ten times its text. */
     private static List<Rule> rulesIn(RestRequest request) {
         request.memory().add(3L * request.requiredBody().length);
-        String prefix = Uuids.next(ThreadLocalRandom.current()).substring(0, 8) + "-";
+        // Another set's ids must differ. The same set's must not, or two regions that were both sent it would disagree.
+        String prefix = HexFormat.of().toHexDigits(Crc32c.of(request.body())) + "-";
         List<Rule> rules = new ArrayList<>();
         try (JsonParser json = Json.MAPPER.createParser(request.body())) {
             if (json.nextToken() != JsonToken.START_OBJECT || !SynonymSets.OPTION.equals(json.nextFieldName()))
