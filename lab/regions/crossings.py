@@ -576,7 +576,11 @@ def two_forced_promotions_that_miss_each_other(east, west):
     west.await_fence("split")
     promote(east, "split", "?force=true")
     east.await_fence("split")
-    export_is_refused(west, "split", "no export would be exact")
+    file = Path(west.dir) / "left.ndjson"
+    west.export_left_behind("split", file)
+    lines = [json.loads(line) for line in file.read_text().splitlines()]
+    expect(east.ok("POST", "/_bulk?refresh=true", lines)["errors"], False, str(lines))
+    expect(len(hits(east, "split")), 22, "both regions' documents")
     west.ok("POST", "/split/_clone/split-kept")
     soon(lambda: len(hits(west, "split-kept")), 21, "the clone's documents")
 

@@ -204,6 +204,112 @@ final class RegionsIT {
     }
 
     @Test
+    void theFileHasDeletesOfIdsThatNeitherRegionHad(@TempDir Path folder) throws IOException {
+        followAndPause("gone", 2, "kept");
+        String at = "version_type=external&version=";
+        List<String> paths = List.of("/gone/_doc/1?", "/gone/_doc/2?routing=a&", "/gone/_doc/2?routing=b&");
+        for (String path : paths) EAST.call("DELETE", path + at + 30, "");
+        force(WEST, "gone");
+
+        assertThat(send(folder, "gone", EAST, WEST)).containsOnly(Map.entry("1", 404), Map.entry("2", 404));
+
+        for (String path : paths)
+            assertThat(WEST.call("PUT", path + at + 20, "{}").status()).as(path).isEqualTo(409);
+    }
+
+    @Test
+    void theFileGoesIntoTheTargetOfARebuildAndUndoesNothingFromBeforeOrAfterIt(@TempDir Path folder)
+            throws IOException {
+        followAndPause("lamps", 1, "changed", "sold", "before", "after", "confirmed");
+        for (String id : List.of("changed", "new", "before", "after", "confirmed", "sold-before", "sold-after"))
+            EAST.call("PUT", "/lamps/_doc/" + id, "{\"price\": 2}").ok();
+        EAST.call("DELETE", "/lamps/_doc/sold", "").ok();
+        force(WEST, "lamps");
+        WEST.call("PUT", "/lamps/_settings", "{\"gc_deletes\": \"0s\"}").ok();
+        WEST.call("PUT", "/lamps/_doc/before", "{\"price\": 3}").ok();
+        WEST.call("DELETE", "/lamps/_doc/sold-before", "");
+        WEST.call("POST", "/lamps/_rebuild/lamps-2", "{\"settings\": {\"number_of_shards\": 2}}")
+                .ok();
+        eventually(
+                () -> WEST.call("POST", "/lamps/_rebuild/lamps-2/_switch", "").ok());
+        WEST.call("PUT", "/lamps-all/_doc/after", "{\"price\": 3}").ok();
+        WEST.call("POST", "/lamps-all/_update/confirmed", "{\"doc\": {\"price\": 1}}")
+                .ok();
+        WEST.call("DELETE", "/lamps-all/_doc/sold-after", "");
+
+        assertThat(send(folder, "lamps", EAST, WEST))
+                .isEqualTo(Map.of(
+                        "changed",
+                        200,
+                        "new",
+                        201,
+                        "sold",
+                        200,
+                        "before",
+                        409,
+                        "after",
+                        409,
+                        "confirmed",
+                        409,
+                        "sold-before",
+                        409,
+                        "sold-after",
+                        409));
+        assertThat(prices(WEST, "lamps-all"))
+                .isEqualTo(Map.of("changed", 2, "new", 2, "before", 3, "after", 3, "confirmed", 1));
+    }
+
+    @Test
+    void afterTwoForcedPromotionsTheFileUndoesNothingOfTheLaterRegion(@TempDir Path folder) throws IOException {
+        followAndPause("twice", 1, "changed", "sold", "both", "sold-there");
+        for (String id : List.of("both", "new-in-both", "theirs"))
+            EAST.call("PUT", "/twice/_doc/" + id, "{\"price\": 2}").ok();
+        EAST.call("DELETE", "/twice/_doc/sold-there", "").ok();
+        force(WEST, "twice");
+        for (String id : List.of("changed", "new", "both", "new-in-both", "sold-there"))
+            WEST.call("PUT", "/twice/_doc/" + id, "{\"price\": 3}").ok();
+        WEST.call("DELETE", "/twice/_doc/sold", "").ok();
+        force(EAST, "twice");
+
+        assertThat(send(folder, "twice", WEST, EAST))
+                .isEqualTo(Map.of(
+                        "changed", 200, "new", 201, "sold", 200, "both", 409, "new-in-both", 409, "sold-there", 409));
+        assertThat(prices(EAST, "twice"))
+                .isEqualTo(Map.of("changed", 3, "new", 3, "both", 2, "new-in-both", 2, "theirs", 2));
+    }
+
+    /** Each document has a price of 1, and the index has an alias that ends in {@code -all}. */
+    private static void followAndPause(String index, int shards, String... ids) {
+        EAST.call("PUT", "/" + index, """
+                {"settings": {"number_of_shards": %d, "number_of_replicas": 0}, "aliases": {"%s-all": {}}}""".formatted(shards, index)).ok();
+        for (String id : ids)
+            EAST.call("PUT", "/" + index + "/_doc/" + id, "{\"price\": 1}").ok();
+        WEST.call("PUT", BASE + index + "/_start", FOLLOW.replace("items-1", index))
+                .ok();
+        eventually(() -> assertThat(prices(WEST, index)).hasSize(ids.length));
+        WEST.call("POST", BASE + index + "/_pause", "{}").ok();
+    }
+
+    private static void force(TestCluster region, String index) {
+        region.call("POST", BASE + index + "/_promote?force=true", "").ok();
+        eventually(
+                () -> assertThat(region.get(BASE + index + "/_status").body()).contains("\"old_leader_fenced\":true"));
+    }
+
+    /** Exports and sends what was left behind, and returns each id's status. */
+    private static Map<String, Integer> send(Path folder, String index, TestCluster old, TestCluster leader)
+            throws IOException {
+        Path file = folder.resolve("left.ndjson");
+        Script.run("export-left-behind", index, file.toString(), "--url", old.url(), "--new-url", leader.url())
+                .succeeded();
+        return leader.call("POST", "/_bulk?refresh=true", Files.readString(file)).ok().findParents("_id").stream()
+                .collect(Collectors.toMap(
+                        item -> item.path("_id").asText(),
+                        item -> item.path("status").asInt(),
+                        Math::max));
+    }
+
+    @Test
     void aFollowersCloneWaitsForWritesThatTheLeaderHasNotPublished(@TempDir Path folder) {
         EAST.call("PUT", "/slow", """
                 {"settings": {"number_of_replicas": 0, "refresh_interval": "4s", "history.retention": "1h"}}""").ok();
@@ -233,9 +339,11 @@ final class RegionsIT {
         WEST.call("PUT", "/_synonyms/disputed", set.formatted("sofa, couch")).ok();
         for (String name : List.of("agreed", "disputed"))
             EAST.call("PUT", "/_synonyms/" + name, set.formatted("tv, telly")).ok();
-        EAST.call("PUT", "/words", "{\"settings\": {\"number_of_replicas\": 0}}").ok();
+        EAST.call("PUT", "/words", "{\"settings\": {\"number_of_replicas\": 0}}")
+                .ok();
 
-        WEST.call("PUT", BASE + "words/_start", FOLLOW.replace("items-1", "words")).ok();
+        WEST.call("PUT", BASE + "words/_start", FOLLOW.replace("items-1", "words"))
+                .ok();
 
         assertThat(WEST.get("/_synonyms/disputed").body()).contains("telly");
         assertThat(WEST.get("/_synonyms/disputed.replaced-1").body()).contains("couch");
@@ -257,9 +365,13 @@ final class RegionsIT {
         cluster.call("PUT", "/items-1/_doc/" + id, "{\"price\": " + price + "}").ok();
     }
 
-    /** Each by its doc value, which a change in place reaches by another way than the source. */
     private static Map<String, Integer> prices(TestCluster cluster) {
-        return cluster.get("/items-1/_search?sort=price")
+        return prices(cluster, "items-1");
+    }
+
+    /** Each by its doc value, which a change in place reaches by another way than the source. */
+    private static Map<String, Integer> prices(TestCluster cluster, String index) {
+        return cluster.get("/" + index + "/_search?sort=price")
                 .ok()
                 .at("/hits/hits")
                 .valueStream()

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -203,15 +204,30 @@ public record Region(
                 : 0;
     }
 
+    /**
+     * The index that it has replaced by a rebuild's switch, if that {@linkplain #remembersDeletesFrom remembers its deletes}. It then does too. A
+     * line's start shows that its rebuild began at feature level 4, and so that no older node has been its primary.
+     */
+    public static @Nullable IndexMetadata promotedSourceOf(IndexMetadata index, Catalog catalog) {
+        if (index.definition().damage() != null || index.origin().lineStart().isEmpty()) return null;
+        IndexMetadata source = catalog.byUuid(index.origin().sourceUuid());
+        return source != null && index.isSwitchedFrom(source.uuid()) && remembersDeletesFrom(source, catalog) > 0
+                ? source
+                : null;
+    }
+
     /** Whether its primaries must forget no delete, for a later export of what was left behind or for the sending of one. */
     public static boolean needsEveryDelete(IndexMetadata index, Catalog catalog) {
         return remembersDeletesFrom(index, catalog) > 0
+                || promotedSourceOf(index, catalog) != null
                 || (index.region() != null && index.region().role == Role.FENCED);
     }
 
-    /** The index that has taken a promoted one's place here, by getting its alias or, if it had none, by a rebuild's switch. Or null. */
+    /** The index that has taken the place of a promoted one or its target, by getting its alias or, if it had none, by a rebuild's switch. Or null. */
     public static @Nullable IndexMetadata replacementOf(IndexMetadata index, Catalog catalog) {
-        Promotion promotion = index.requireRegion().promotion;
+        Region region = Objects.requireNonNullElse(promotedSourceOf(index, catalog), index)
+                .region();
+        Promotion promotion = region == null ? null : region.promotion;
         List<String> aliases = promotion == null
                 ? List.of()
                 : promotion.names.stream()

@@ -219,7 +219,8 @@ final class CatalogMirror {
         fibers.perform(() -> {
             Set<String> known = Set.copyOf(ReplacedItems.listedIn(own));
             for (String key : ReplacedItems.listedIn(stored)) {
-                if (!known.contains(key)) LOG.warn("both regions have changed an item, and [{}] has the version that lost", key);
+                if (!known.contains(key))
+                    LOG.warn("both regions have changed an item, and [{}] has the version that lost", key);
             }
         });
     }
@@ -245,9 +246,8 @@ final class CatalogMirror {
                 .map(index -> followerOf(theirs.catalog(), index, index.name()))
                 .toList();
         Occasion occasion = added.isEmpty() ? order.occasion() : Occasion.ofStart(sources.stream(), own);
-        UnaryOperator<Catalog> items = indices.hasLostItems(base)
-                ? UnaryOperator.identity()
-                : readItems(base, indices, occasion, copies);
+        UnaryOperator<Catalog> items =
+                indices.hasLostItems(base) ? UnaryOperator.identity() : readItems(base, indices, occasion, copies);
         BiFunction<Catalog, List<IndexMetadata>, Catalog> mirror = (catalog, adding) -> {
             Catalog ordered = order.change().apply(items.apply(prepare.apply(catalog)));
             Catalog cleared = indices.withoutCancelledTargets(ordered);
@@ -331,7 +331,10 @@ final class CatalogMirror {
                 .filter(each -> hasTwinAmong(whole, each))
                 .toList();
         return catalog -> items.apply(
-                catalog, whole, twins, () -> indices.apply(catalog).indices().values().iterator());
+                catalog,
+                whole,
+                twins,
+                () -> indices.apply(catalog).indices().values().iterator());
     }
 
     /** Many send each change to both regions, which is no conflict. One that cannot be read is not worth keeping either. */

@@ -182,7 +182,9 @@ final class GlobalMirror {
             if (offered.containsKey(key) && !namesake.equals(key)) keys.add(namesake);
         }
         keys.removeIf(key -> !now.containsKey(key) || isKnownToLeader(key, now.get(key)));
-        own.extensions().attachments().stream().filter(twins::contains).forEach(twin -> keys.remove(Following.keyOf(twin)));
+        own.extensions().attachments().stream()
+                .filter(twins::contains)
+                .forEach(twin -> keys.remove(Following.keyOf(twin)));
         return keys;
     }
 
@@ -292,7 +294,7 @@ final class GlobalMirror {
                 .with(own.extensions()
                         .detaching(each -> replaced.contains(Following.keyOf(each)))
                         .attaching(whole)
-.attaching(losers.attachments())
+                        .attaching(losers.attachments())
                         .with(own.extensions().following().having(offered, sources, from)));
         return StoredScripts.withOneOfEachId(own, next);
     }

@@ -54,7 +54,8 @@ public final class ReplacedItems {
         own.scripts().sources().forEach((id, source) -> {
             if (keys.contains(Following.keyOfScript(id))) scripts.put(nameFor(id), source);
         });
-        SortedMap<TemplateName, String> templates = new TreeMap<>(own.templates().bodies());
+        SortedMap<TemplateName, String> templates =
+                new TreeMap<>(own.templates().bodies());
         own.templates().bodies().forEach((name, body) -> {
             if (keys.contains(Following.keyOf(name)))
                 templates.put(new TemplateName(name.kind(), nameFor(name.name())), matchingNoIndex(body));
@@ -84,7 +85,8 @@ public final class ReplacedItems {
     private static String matchingNoIndex(String template) {
         JsonNode body = Json.parse(template.getBytes(StandardCharsets.UTF_8));
         if (!(body.get("index_patterns") instanceof ArrayNode patterns)) return template;
-        for (int i = 0; i < patterns.size(); i++) patterns.set(i, "_" + patterns.get(i).asText());
+        for (int i = 0; i < patterns.size(); i++)
+            patterns.set(i, "_" + patterns.get(i).asText());
         return body.toString();
     }
 

@@ -21,6 +21,9 @@ public record WriteCondition(Kind kind, long value, long term) {
     /** Likewise for a copy that is no longer wanted, which a job counts as a no-op. */
     public static final WriteCondition LEFT_OUT = new WriteCondition(Kind.SEQ_NO, Long.MAX_VALUE, 1);
 
+    /** In place of the term that an id is untouched since, the switch to a rebuild's target. Only its primary knows where that was. */
+    public static final long THE_SWITCH = Long.MAX_VALUE - 1;
+
     public enum Kind {
         NONE,
         ABSENT,

@@ -77,19 +77,50 @@ public final class LeftBehindCommand implements Callable<Integer> {
                 throw new IOException(
                         "the new leader is still fencing [" + index + "]. Run this again in a few seconds");
             if (promotion.path("old_leader_went_back").asBoolean()) throw ShardDifference.wentBack(index);
-            // The new leader's base then has writes that this index never had, which would look deleted or undone.
-            if (fenced.path("led_by_force").asBoolean()
-                    && !promotion.path("had_followed").asBoolean())
-                throw new IOException("both regions were promoted by force, and [" + name + "] never followed [" + index
-                        + "] in between. So each has writes that the other lacks, and no export would be exact. Keep ["
-                        + index + "] with _clone, and replay your feed");
+            boolean isRebuilt = promotion.has("rebuilt");
+            String target = isRebuilt ? promotion.path("replaced_by").asText() : name;
             if (!thisIndexOnly) {
-                requireNoMovedAlias(old, leader, name);
-                requireNotReplaced(name, promotion);
+                requireNoMovedAlias(old, leader, target);
+                if (!isRebuilt) requireNotReplaced(name, promotion);
             }
-            export(old, leader, name, promotion, exportFile);
+            // The new leader's snapshot then has writes that this index never had, which would look deleted or undone.
+            boolean isMutual = fenced.path("led_by_force").asBoolean()
+                    && !promotion.path("had_followed").asBoolean();
+            Fork fork = isMutual ? ownFork(old, fenced.path("own_promotion"), name) : new Fork(leader, promotion);
+            ShardDifference.Target into = new ShardDifference.Target(
+                    target,
+                    promotion.path("first_term").asLong(),
+                    knowsVersions(leader),
+                    isRebuilt,
+                    promotion.at("/rebuilt/same_shards").asBoolean(true),
+                    isRebuilt || isMutual ? latestOf(leader, name) : null);
+            export(old, fork, name, into, exportFile);
         }
         return 0;
+    }
+
+    /** The promotion at which the two regions last had the same state, and the region that made it. */
+    private record Fork(Connection cluster, JsonNode promotion) {
+        String snapshot() {
+            return promotion.path("snapshot").asText();
+        }
+
+        boolean hasSnapshot() throws InterruptedException {
+            return !snapshot().isEmpty()
+                    && cluster.client()
+                                    .callPatiently(Request.get(pathOf(snapshot())))
+                                    .status()
+                            != 404;
+        }
+    }
+
+    private Fork ownFork(Connection old, JsonNode promotion, String name) throws IOException, InterruptedException {
+        Fork fork = new Fork(old, promotion);
+        if (promotion.path("had_followed").asBoolean() && !promotion.has("old_leader_went_back") && fork.hasSnapshot())
+            return fork;
+        throw new IOException("both regions were promoted by force, [" + name + "] never followed [" + index
+                + "] in between, and no snapshot is left of a state that both had. So no export would be exact. Keep ["
+                + index + "] with _clone, and replay your feed");
     }
 
     private static void requireNotReplaced(String name, JsonNode promotion) throws IOException {
@@ -119,13 +150,12 @@ public final class LeftBehindCommand implements Callable<Integer> {
         }
     }
 
-    private void export(Connection old, Connection leader, String name, JsonNode promotion, ExportFile exportFile)
+    private void export(Connection old, Fork fork, String name, ShardDifference.Target target, ExportFile exportFile)
             throws IOException, InterruptedException {
-        if (isClosed(old, index)) old.call("POST", "/" + Connection.segment(index) + "/_open");
-        SourceIndices.read(old, index, true).refresh(old);
-        String snapshot = promotion.path("snapshot").asText();
-        boolean restores = !snapshot.isEmpty()
-                && leader.client().callPatiently(Request.get(pathOf(snapshot))).status() != 404;
+        ShardDifference.Side fenced = latestOf(old, index);
+        JsonNode promotion = fork.promotion();
+        String snapshot = fork.snapshot();
+        boolean restores = fork.hasSnapshot();
         if (!restores && promotion.path("forced").asBoolean())
             System.err.println(
                     "The promotion's snapshot is missing. So a delete is left out if the new leader has written that id since."
@@ -135,30 +165,40 @@ public final class LeftBehindCommand implements Callable<Integer> {
         // The name is always the same, so that what a killed command has left goes with the next.
         String base = restores ? IndexMetadata.SCRATCH_PREFIX + snapshot : name;
         try (OutputStream out = exportFile.open()) {
-            if (restores) restore(leader, snapshot, base);
-            ShardDifference difference = new ShardDifference(
-                    sideOf(old, index),
-                    sideOf(leader, base),
-                    name,
-                    promotion.path("first_term").asLong(),
-                    out);
+            if (restores) restore(fork.cluster(), snapshot, base);
+            ShardDifference difference = new ShardDifference(fenced, sideOf(fork.cluster(), base), target, out);
             for (JsonNode shard : promotion.path("shards"))
                 difference.write(
                         shard.path("shard").asInt(), shard.path("last_seq_no").asLong(), restores);
             System.out.printf(
                     "%s written and %s deleted documents were left behind%n",
                     Text.count(difference.written()), Text.count(difference.deleted()));
+            if (difference.outdated() > 0)
+                System.out.printf(
+                        "%s of them will get a 409, since the new leader's region has written those ids too%n",
+                        Text.count(difference.outdated()));
         } finally {
-            if (restores) delete(leader, base);
+            if (restores) delete(fork.cluster(), base);
         }
         exportFile.finish();
     }
 
     private static ShardDifference.Side sideOf(Connection cluster, String name)
             throws IOException, InterruptedException {
-        int level = cluster.call("GET", "/_cluster/feature_level").path("level").asInt();
-        return new ShardDifference.Side(
-                cluster, name, SourceIndices.read(cluster, name, true), level >= Formats.LINEAGE_LEVEL);
+        return new ShardDifference.Side(cluster, name, SourceIndices.read(cluster, name, true), knowsVersions(cluster));
+    }
+
+    /** With every write that it has acknowledged. */
+    private static ShardDifference.Side latestOf(Connection cluster, String name)
+            throws IOException, InterruptedException {
+        if (isClosed(cluster, name)) cluster.call("POST", "/" + Connection.segment(name) + "/_open");
+        ShardDifference.Side side = sideOf(cluster, name);
+        side.definition().refresh(cluster);
+        return side;
+    }
+
+    private static boolean knowsVersions(Connection cluster) throws IOException, InterruptedException {
+        return cluster.call("GET", "/_cluster/feature_level").path("level").asInt() >= Formats.LINEAGE_LEVEL;
     }
 
     private static void delete(Connection cluster, String name) throws InterruptedException {

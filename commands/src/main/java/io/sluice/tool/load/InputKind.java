@@ -18,6 +18,7 @@ final class InputKind {
             "if_seq_no",
             "if_primary_term",
             "if_untouched_since_term",
+            "if_untouched_since_switch",
             "retry_on_conflict",
             "pipeline",
             "require_alias",

@@ -108,6 +108,10 @@ final class WriteRequest extends DocumentRequest {
                 case "if_seq_no" -> ifSeqNo = Checks.unless(NO_SEQ_NO, RestRequest.parseNumber(name, value));
                 case "if_primary_term" -> ifPrimaryTerm = Checks.unless(NO_TERM, RestRequest.parseNumber(name, value));
                 case UNTOUCHED -> untouchedSince = RestRequest.parseNumber(name, value);
+                case "if_untouched_since_switch" -> {
+                    Formats.requireLevel(Formats.LINEAGE_LEVEL, name);
+                    if (Bodies.parseFlag(name, value)) untouchedSince = WriteCondition.THE_SWITCH;
+                }
                 case "require_alias" -> requireAlias = value.isEmpty() || Bodies.parseFlag(name, value);
                 case "op_type" -> setOpType(value);
                 // An update reads and writes in one step, so it never has a conflict to retry.

@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mayAmend if not, every write is indexed whole
  * @param copies if the writes are a rebuild's
- * @param remembersDeletesFrom the term from which every delete still has its marker, or 0 if there is none
  */
 record Decider(
         Schema schema,
@@ -40,7 +39,7 @@ record Decider(
         boolean mayAmend,
         Lineage lineage,
         @Nullable CopyRules copies,
-        long remembersDeletesFrom) {
+        SincePromotion sincePromotion) {
     /** A whole document whose length has changed by more is not worth comparing with the one that it replaces. */
     private static final int MAX_GROWTH_BYTES = 64;
 
@@ -109,20 +108,11 @@ record Decider(
     private Decision index(Operation operation, byte[] source, @Nullable LatestDocument held) {
         Document current = documentOf(held);
         WriteCondition condition = operation.condition();
-        requireDecidable(operation, current);
+        sincePromotion.check(operation, current);
         if (!condition.allows(current)) return new Decision.Answer(condition.conflictWith(current));
         byte[] old =
                 current == null || !Objects.equals(current.routing(), operation.routing()) ? null : current.source();
         return put(operation, operation.routing(), source, held, old == null ? null : editsOfResent(old, source));
-    }
-
-    private void requireDecidable(Operation operation, @Nullable Document current) {
-        WriteCondition condition = operation.condition();
-        if (condition.isUntouchedSince() && condition.term() != remembersDeletesFrom && !exists(current))
-            throw WriteCondition.conflict(
-                    operation.id(),
-                    "the index no longer knows what was deleted since term [" + condition.term()
-                            + "]. It does from a forced promotion until that one's snapshot is deleted");
     }
 
     /**
@@ -132,7 +122,7 @@ record Decider(
     private Decision unchanged(
             Operation operation, @Nullable LatestDocument held, Document current, boolean returnSource) {
         byte[] source = Objects.requireNonNull(current.source());
-        if (current.revision().term() >= remembersDeletesFrom)
+        if (!sincePromotion.isUntouched(current.revision()))
             return new Decision.Answer(
                     new Outcome.Written(Result.NOOP, current.revision(), returnSource ? source : null));
         WriteCondition sameVersion = WriteCondition.copied(current.revision().version());
@@ -229,7 +219,7 @@ record Decider(
 
     private Decision delete(Operation operation, @Nullable Document current) {
         WriteCondition condition = operation.condition();
-        requireDecidable(operation, current);
+        sincePromotion.check(operation, current);
         if (condition.kind() == WriteCondition.Kind.OWN_SHARD
                 && current != null
                 && lineage.keptApart(operation, current))

@@ -14,7 +14,7 @@ public final class EmptyIndex {
 
     /** For the writes of one request. */
     public EmptyIndex(Schema schema, MemoryClaim memory) {
-        this.decider = new Decider(schema, 1, false, Lineage.NONE, null, 0);
+        this.decider = new Decider(schema, 1, false, Lineage.NONE, null, SincePromotion.NONE);
         this.scripts = new ScriptAccount(memory);
     }
 

@@ -283,7 +283,8 @@ final class PrimaryShard implements Primary {
         LastCopies lastSwitch = host.lastSwitch().apply(catalog);
         SluiceException forbidden = request.addressing().refusalSince(lastSwitch.catalogVersion(), catalog);
         if (forbidden == null) forbidden = request.addressing().refusalBy(catalog, index.uuid());
-        if (forbidden == null && index.region() != null) forbidden = refusalOfLeftBehind(request, index, catalog);
+        SincePromotion sincePromotion = SincePromotion.of(index, host.shard(), catalog);
+        if (forbidden == null) forbidden = sincePromotion.refusalOf(request.operations(), index, catalog);
         if (forbidden != null && !knowsAsMuch) return new Turn.NeedsMapping(Map.of());
         if (forbidden != null && request.step() != null && !request.operations().isEmpty())
             return new Turn.Answered(after(link.confirm(), List.of(new Outcome.Failed(forbidden))));
@@ -304,7 +305,7 @@ final class PrimaryShard implements Primary {
                 host.memory().hasRoomToAmend() && writer.takesAmendments(),
                 lineage,
                 CopyRules.of(request.addressing().copy(), catalog, lineage),
-                Region.remembersDeletesFrom(index, catalog));
+                sincePromotion);
         try {
             return writeWhatFits(
                     request,
@@ -318,18 +319,6 @@ final class PrimaryShard implements Primary {
             writer.failIfDamaged(e);
             throw e;
         }
-    }
-
-    /** They would meet their conditions in an index that has stood still since, and nobody would see them. */
-    private static @Nullable SluiceException refusalOfLeftBehind(
-            ShardRequest.Writes request, IndexMetadata index, Catalog catalog) {
-        if (request.operations().stream().noneMatch(write -> write.condition().isUntouchedSince())) return null;
-        IndexMetadata next = Region.replacementOf(index, catalog);
-        return next == null
-                ? null
-                : SluiceException.illegalArgument(
-                        "[" + next.name() + "] has taken the place of [" + index.name()
-                                + "] since its promotion, and cannot tell which of the writes that were left behind are outdated");
     }
 
     /** The router sends again the operations that the reply has no outcome for. */

@@ -13,6 +13,7 @@ import io.sluice.write.ReplacedOriginal;
 import io.sluice.write.Revision;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class Reads {
     /** A document that is read is kept, and then encoded in a buffer that doubles and is copied. */
     private static final int COPIES = 4;
+
+    private static final int DELETES_IN_A_PAGE = 5_000;
 
     private Reads() {}
 
@@ -41,7 +44,7 @@ final class Reads {
             }
             Document found;
             if (ReplacedOriginal.isAskedBy(operation)) found = findReplaced(operation, markers);
-            else if (LeftBehindDelete.isAskedBy(operation)) found = findDelete(operation, markers);
+            else if (LeftBehindDelete.isAskedBy(operation)) found = listDeletes(operation, markers);
             else if (!needsCheckpoint(operation)) found = documents.find(operation.id(), true);
             else if (published != null) found = findPublished(published, operation.id());
             else return null;
@@ -65,9 +68,22 @@ final class Reads {
                 : null;
     }
 
-    private static @Nullable Document findDelete(Operation get, DeleteMarkers markers) throws IOException {
-        Revision marker = markers.findHeld(get.key());
-        return marker == null ? null : new Document(get.id(), marker, null, new byte[0]);
+    /** The earliest, in order. An id's earlier delete may have the version of its last. */
+    private static Document listDeletes(Operation get, DeleteMarkers markers) throws IOException {
+        List<LeftBehindDelete> page = new ArrayList<>();
+        for (long after = LeftBehindDelete.startOf(get); page.isEmpty(); ) {
+            List<ChangeScan.Mark> marks = markers.after(after).stream()
+                    .sorted(Comparator.comparingLong(ChangeScan.Mark::seqNo))
+                    .limit(DELETES_IN_A_PAGE)
+                    .toList();
+            if (marks.isEmpty()) break;
+            for (ChangeScan.Mark mark : marks) {
+                Revision last = mark.key().isDocument() ? markers.findHeld(mark.key()) : null;
+                if (last != null) page.add(new LeftBehindDelete(mark.key().id(), mark.seqNo(), last.version()));
+            }
+            after = marks.getLast().seqNo();
+        }
+        return LeftBehindDelete.asPage(page);
     }
 
     static @Nullable Document findPublished(ShardView view, String id) throws IOException {

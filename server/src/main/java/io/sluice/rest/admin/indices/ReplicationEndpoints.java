@@ -3,6 +3,7 @@ package io.sluice.rest.admin.indices;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.access.ClusterPrivilege;
 import io.sluice.access.Scope;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
@@ -23,6 +24,7 @@ import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.security.Role;
+import io.sluice.write.Routing;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -176,19 +178,30 @@ public record ReplicationEndpoints(
                             IndexResolver.single(catalog, name, scope).index();
                     if (index.isImported())
                         return regions.positionsOf(List.of(index))
-                                .thenApply(shards -> RestResponse.ok(withReplaced(describe(index, shards), catalog, scope)));
+                                .thenApply(shards ->
+                                        RestResponse.ok(withReplaced(describe(index, shards), catalog, request)));
                     ObjectNode answer = describe(index, List.of());
                     IndexMetadata next = answer.has("promotion") ? Region.replacementOf(index, catalog) : null;
                     if (next != null && scope.covers(next.name()))
-                        answer.withObjectProperty("promotion").put("replaced_by", next.name());
-                    return CompletableFuture.completedFuture(RestResponse.ok(withReplaced(answer, catalog, scope)));
+                        describeReplacement(index, next, catalog, answer.withObjectProperty("promotion"));
+                    return CompletableFuture.completedFuture(RestResponse.ok(withReplaced(answer, catalog, request)));
                 });
     }
 
+    private static void describeReplacement(
+            IndexMetadata index, IndexMetadata next, Catalog catalog, ObjectNode promotion) {
+        promotion.put("replaced_by", next.name());
+        if (index.equals(Region.promotedSourceOf(next, catalog)) && Region.replacementOf(next, catalog) == null)
+            promotion
+                    .putObject("rebuilt")
+                    .put("same_shards", Routing.Spread.of(index).equals(Routing.Spread.of(next)));
+    }
+
     /** Items belong to no index, so a user who has only some indices is not told of them. */
-    private static ObjectNode withReplaced(ObjectNode status, Catalog catalog, Scope scope) {
-        if (scope.equals(Scope.ALL))
-            ReplacedItems.listedIn(catalog).forEach(key -> status.withArrayProperty("replaced").add(key));
+    private static ObjectNode withReplaced(ObjectNode status, Catalog catalog, RestRequest request) {
+        if (request.user().grants().has(ClusterPrivilege.MONITOR))
+            ReplacedItems.listedIn(catalog)
+                    .forEach(key -> status.withArrayProperty("replaced").add(key));
         return status;
     }
 
@@ -225,6 +238,10 @@ public record ReplicationEndpoints(
                 .put("follower_index", index.name());
         Region.Promotion own = region.promotion();
         if (region.role() == Region.Role.FENCED) answer.put("led_by_force", own != null && own.forced());
+        if (region.role() == Region.Role.FENCED && own != null)
+            answer.set(
+                    "own_promotion",
+                    promotionOf(index).retain("had_followed", "old_leader_went_back", "snapshot", "shards"));
         if (!region.imports()) return answer;
         long lag = Position.worstLagMillis(shards, index.shards());
         long completeAt = shards.size() < index.shards()

@@ -1,4 +1,7 @@
-"""What a forced promotion has left behind cannot be sent to the new leader once that has rebuilt the index."""
+"""What a forced promotion has left behind cannot be exported once the new leader has rebuilt the index and deleted the old one.
+
+CONTROL=1 rebuilds it too, but deletes nothing.
+"""
 
 import json
 import os
@@ -22,12 +25,14 @@ with region("east-", PORT, PORT + 50) as east, region("west-", PORT + 50, PORT) 
     east.ok("PUT", "/items/_doc/left", {})
     west.ok("POST", R + "_promote?force=true")
     until(lambda: west.ok("GET", R + "_status")["promotion"]["old_leader_fenced"])
+    west.run("rebuild", "items-1", "items-2", "--cluster", west.dir, "--switch")
     if not CONTROL:
-        west.run("rebuild", "items-1", "items-2", "--cluster", west.dir, "--switch")
+        west.ok("DELETE", "/items-1")
     file = os.path.join(east.dir, "left.ndjson")
     clusters = "--cluster", east.dir, "--new-cluster", west.dir
-    east.run("export-left-behind", "items-1", file, *clusters, "--this-index-only")
-    with open(file) as lines:
-        west.ok("POST", "/_bulk", [json.loads(line) for line in lines])
+    done = east.run("export-left-behind", "items-1", file, *clusters, check=False)
+    if not done.returncode:
+        with open(file) as lines:
+            west.ok("POST", "/_bulk", [json.loads(line) for line in lines])
     status, _ = west.call("GET", "/items/_doc/left")
     verdict(status == 200, f"expected the write behind the alias, and got {status}")
