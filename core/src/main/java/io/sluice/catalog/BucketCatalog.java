@@ -157,7 +157,11 @@ public final class BucketCatalog {
     Catalog renew(BooleanSupplier isRecent) {
         if (!isRecent.getAsBoolean() && !fibers.waitFor(lastRead, Freshness.LIMIT_MILLIS))
             throw unavailable("the catalog could not be read");
-        if (isRecent.getAsBoolean()) return current;
+        return isRecent.getAsBoolean() ? current : refreshAtOnce();
+    }
+
+    /** See {@link CatalogService#refreshAtOnce}. For fibers only. */
+    Catalog refreshAtOnce() {
         hurryOnce();
         return refresh();
     }

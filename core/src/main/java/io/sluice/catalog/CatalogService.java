@@ -48,6 +48,11 @@ public interface CatalogService {
     /** Completes with a catalog that was the latest at some instant after this call. Concurrent calls share a read. */
     CompletableFuture<Catalog> refresh();
 
+    /** The same without the pause that throttling puts between reads. It is for a failover, which all of a shard's writes wait for. */
+    default CompletableFuture<Catalog> refreshAtOnce() {
+        return refresh();
+    }
+
     /**
      * Completes with the cached catalog if the condition holds once the read under way has ended, and else as {@link #refresh}. It skips
      * the pause between reads, so it is only for a node with a {@linkplain #leaseMillis lease}, which one read serves for that long.

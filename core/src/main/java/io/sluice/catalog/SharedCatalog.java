@@ -262,6 +262,11 @@ public final class SharedCatalog implements CatalogService {
     }
 
     @Override
+    public CompletableFuture<Catalog> refreshAtOnce() {
+        return offFiber(stored::refreshAtOnce);
+    }
+
+    @Override
     public CompletableFuture<Catalog> renew(BooleanSupplier isRecent) {
         return offFiber(() -> stored.renew(isRecent));
     }

@@ -29,7 +29,7 @@ record NodeMemberHost(Fibers fibers, Bucket bucket, SharedCatalog catalog, Statu
 
     @Override
     public CompletableFuture<?> refreshCatalog() {
-        return catalog.refresh();
+        return catalog.refreshAtOnce();
     }
 
     @Override

@@ -39,6 +39,9 @@ public final class FakeCatalog implements CatalogService {
     /** Completes when the store answers a read. */
     public volatile CompletableFuture<Void> readable = CompletableFuture.completedFuture(null);
 
+    /** Completes when throttling lets an ordinary read begin. */
+    public volatile CompletableFuture<Void> pause = CompletableFuture.completedFuture(null);
+
     public FakeCatalog(int shards, String mappings) {
         IndexMetadata index =
                 new IndexMetadata("items", "u1", 0, shards, 0, 1000, Json.object(), parse(mappings), 1, Json.object());
@@ -84,6 +87,11 @@ public final class FakeCatalog implements CatalogService {
 
     @Override
     public CompletableFuture<Catalog> refresh() {
+        return pause.thenCompose(_ -> refreshAtOnce());
+    }
+
+    @Override
+    public CompletableFuture<Catalog> refreshAtOnce() {
         return readable.thenApply(_ -> current);
     }
 

@@ -91,7 +91,8 @@ final class Mappings {
     }
 
     CompletableFuture<Catalog> refresh() {
-        return catalog.refresh().thenApply(latest -> {
+        CompletableFuture<Catalog> read = readSinceTakeover ? catalog.refresh() : catalog.refreshAtOnce();
+        return read.thenApply(latest -> {
             readSinceTakeover = true;
             return latest;
         });

@@ -127,7 +127,7 @@ final class ElectedNode implements MemberHost {
 
     @Override
     public CompletableFuture<?> refreshCatalog() {
-        return catalog.refresh();
+        return catalog.refreshAtOnce();
     }
 
     @Override

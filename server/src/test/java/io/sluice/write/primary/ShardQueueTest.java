@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
+import io.sluice.write.FakeCatalog;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.PublishedMatches;
@@ -81,6 +82,16 @@ class ShardQueueTest {
                     .singleElement()
                     .matches(WriteRouter::isMisdirected);
         }
+    }
+
+    @Test
+    void onlyANewPrimarysFirstReadOfTheCatalogSkipsThePause() {
+        FakeCatalog catalog = new FakeCatalog(1, "{}");
+        catalog.pause = new CompletableFuture<>();
+        Mappings mappings = new Mappings(catalog, new Schemas(catalog), "u1");
+        assertThat(mappings.refresh()).isCompleted();
+        assertThat(mappings.forWrites()).isNotNull();
+        assertThat(mappings.refresh()).isNotDone();
     }
 
     @Test
