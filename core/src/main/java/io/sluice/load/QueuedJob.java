@@ -35,6 +35,9 @@ public abstract class QueuedJob {
     /** Whether it runs only while no other job can, so that older ones end first. */
     boolean isHeld;
 
+    /** Whether it has stood still in its trial for so long that it now goes first. */
+    boolean wasPassedOver;
+
     /** Whether it has had turns and not used them, as when it waits for a paused job's lock. */
     boolean isBlocked;
 

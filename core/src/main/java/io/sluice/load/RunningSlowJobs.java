@@ -59,7 +59,8 @@ final class RunningSlowJobs {
 
     void onEnded(QueuedJob job) {
         remove(job);
-        if (!job.isLong()) crowdNanos = KEPT_EACH_TRIAL * crowdNanos - (double) job.allowedNanos / 4;
+        // If it counted for less, the costly end of ordinary searches would pass for a crowd, as on a cold node.
+        if (!job.isLong()) crowdNanos = KEPT_EACH_TRIAL * crowdNanos - (double) job.allowedNanos;
         // The next crowd may be nothing like this one.
         if (seated.isEmpty()) crowdNanos = 0;
     }

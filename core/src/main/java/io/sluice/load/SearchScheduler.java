@@ -30,6 +30,12 @@ public final class SearchScheduler {
     /** For each thread. Flows that are closer than this do not interrupt each other. */
     private static final long GRAIN_NANOS = 4_000_000;
 
+    /** A trial that has been paused for so long yields only to older ones of its flow, until it ends or proves long. */
+    private static final long PASSED_OVER_NANOS = 1_000_000_000;
+
+    /** The same for one that has started over, since all who must do so wait for its seat. */
+    private static final long PASSED_OVER_AGAIN_NANOS = 125_000_000;
+
     private static final String TOO_LATE =
             "too busy: this search is slow, and other slow ones are ahead of it for longer than its timeout allows";
 
@@ -110,8 +116,23 @@ public final class SearchScheduler {
 
     private void reviewIfDue(long now) {
         if (!line.endPeriodIfDue(now)) return;
+        markPassedOver(now);
         if (longJobs.size() > threads) setAsideLikelyLong(now);
         for (QueuedJob job : longJobs.review(now)) refuseHopeless(job, now);
+    }
+
+    /**
+     * Each order in a flow passes some jobs over for as long as others keep coming. Those keep their seats meanwhile, so that every
+     * newcomer must start over, and goes before them again.
+     */
+    private void markPassedOver(long now) {
+        for (Flow flow : line.flows()) {
+            if (flow.key.level() != 1) continue;
+            for (QueuedJob job : flow.paused) {
+                long stoodNanos = now - job.chargedUntilNanos;
+                job.wasPassedOver |= stoodNanos > (job.keepsSeat ? PASSED_OVER_AGAIN_NANOS : PASSED_OVER_NANOS);
+            }
+        }
     }
 
     /** A crowd that came all at once is still in the queues of cheaper jobs when its first have proved long. */
@@ -295,6 +316,7 @@ public final class SearchScheduler {
         job.doublings++;
         job.allowedNanos *= 2;
         if (job.doublings == QueuedJob.LEAST_LONG_DOUBLINGS) {
+            job.wasPassedOver = false;
             slowShapes.onLong(job);
             longJobs.add(job, now);
         }
@@ -325,9 +347,8 @@ public final class SearchScheduler {
     }
 
     private @Nullable QueuedJob nextOf(Flow flow, boolean held) {
-        // In a flood some newcomer is always paused here, so those that must start over would never have their trial.
-        if (flow.key.level() == 1 && !held && !flow.fresh.isEmpty() && seats.mayStart(flow.fresh.getFirst()))
-            return flow.fresh.getFirst();
+        QueuedJob oldest = flow.key.level() == 1 && !held ? oldestPassedOver(flow) : null;
+        if (oldest != null) return oldest;
         QueuedJob first = null;
         for (QueuedJob job : flow.paused) {
             if (job.isHeld == held && (first == null || seats.goesBefore(job, first)) && seats.mayGoOn(job))
@@ -341,6 +362,18 @@ public final class SearchScheduler {
             if (job.isOlderThan(first)) first = job;
         }
         return first;
+    }
+
+    /** Those that must start over count too. In a flood some newcomer is always paused, so they would never have their trial. */
+    private @Nullable QueuedJob oldestPassedOver(Flow flow) {
+        QueuedJob oldest =
+                flow.fresh.isEmpty() || !seats.mayStart(flow.fresh.getFirst()) ? null : flow.fresh.getFirst();
+        for (QueuedJob job : flow.paused) {
+            if (job.wasPassedOver
+                    && (oldest == null || job.addedAtNanos - oldest.addedAtNanos < 0)
+                    && seats.mayGoOn(job)) oldest = job;
+        }
+        return oldest;
     }
 
     private @Nullable QueuedJob next() {

@@ -67,6 +67,12 @@ final class QueueRig {
             return this;
         }
 
+        /** The deviation of the logarithm of their costs, which is otherwise 1. */
+        Client spreadBy(double deviation) {
+            spread = deviation;
+            return this;
+        }
+
         /** Without it, a search goes on after its 30 s. */
         Client givingUpAfter(double seconds) {
             timeoutSeconds = seconds;

@@ -111,6 +111,26 @@ class SearchSchedulerTest {
         assertThat(wide.millis(99)).isLessThan(150);
     }
 
+    /** So it is on a cold node, whose first searches are mostly slow. */
+    @Test
+    void noTrialIsPassedOverForAsLongAsOthersMustStartOver() {
+        Client ordinary = rig.client(SearchJobKind.UNROUTED, 12)
+                .spreadBy(0)
+                .givingUpAfter(10)
+                .on(16);
+        rig.client(SearchJobKind.UNROUTED, 300).on(48);
+        rig.run(20);
+        assertThat(ordinary.timedOut + ordinary.refused).isZero();
+    }
+
+    /** If they were, cheaper ones would keep entering, and they would queue where no admission sees it. */
+    @Test
+    void theCostlyEndOfOrdinarySearchesIsNotTakenForACrowd() {
+        Client uneven = rig.client(SearchJobKind.UNROUTED, 5).spreadBy(1.5).sending(800);
+        rig.run(30);
+        assertThat(uneven.millis(99)).isLessThan(2_000);
+    }
+
     @Test
     void aCrowdThatCanBeAnsweredInTimeIs() {
         Client crowd = rig.client(ROUTED, 250).crowdOf(130);
