@@ -96,6 +96,27 @@ final class RequiredWords {
         return losesAWord && values.stream().noneMatch(value -> value.matches(anyForm));
     }
 
+    /** Whether a phrase may have found it only because synonyms at indexing moved its words, which have no form of the text within the slop. */
+    boolean mayBeJoined(List<String> values, int slop) {
+        if (shop.indexing.stream().noneMatch(step -> step.matches("same|plain|other"))) return false;
+        List<String> texts = List.of("");
+        for (Item item : shop.items) {
+            List<String> ways =
+                    isLeftOut(item.own()) ? List.of(item.own()) : formsOf(item).toList();
+            texts = texts.stream()
+                    .flatMap(start -> Stream.concat(Stream.of(item.own()), ways.stream())
+                            .distinct()
+                            .map(form -> (start + " " + form).strip()))
+                    .toList();
+        }
+        return texts.stream()
+                .noneMatch(text -> values.stream().anyMatch(value -> SloppyPhrases.has(parts(value), parts(text), slop)));
+    }
+
+    private static List<String> parts(String text) {
+        return List.of(text.split("[ -]", -1));
+    }
+
     /** A lenient list leaves out an entry with a gap before or between its words, so such a text has no synonyms. */
     private boolean isLeftOut(String entry) {
         int reached = 0;

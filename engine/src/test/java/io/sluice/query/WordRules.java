@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds each kind of text query to two rules, in one {@link RandomShop}. It finds all that OpenSearch does, unless that is a phrase
- * without the gap of a stop word. Any other hit has each required word in one of its forms.
+ * without the gap of a stop word, or of words that synonyms at indexing have moved together. Any other hit has each required word in one of its forms.
  */
 final class WordRules {
     /**
@@ -192,6 +192,7 @@ final class WordRules {
     List<String> breaches(Kind kind, Set<String> reference) throws IOException {
         Set<String> found = index.search(kind.query()).keySet();
         boolean isPhrase = kind.query().toString().matches(".*(phrase(_prefix)?\"|\\\\\").*");
+        int slop = kind.query().toString().contains("\"~1") ? 1 : kind.query().findPath("slop").asInt();
         List<String> breaches = new ArrayList<>();
         for (int n = 0; n < shop.products.size(); n++) {
             JsonNode product = shop.products.get(n);
@@ -200,6 +201,7 @@ final class WordRules {
                     ? !hit
                             && !shop.splitsBeforeSynonyms()
                             && !(isPhrase && required.mayLackAGap(values(product, "title")))
+                            && !(isPhrase && required.mayBeJoined(values(product, "title"), slop))
                     : hit && !kind.allowed().test(product))
                 breaches.add("%s %s %s in %s".formatted(kind.query(), hit ? "wrongly finds" : "misses", product, shop));
         }

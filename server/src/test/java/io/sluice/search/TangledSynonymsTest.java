@@ -146,11 +146,10 @@ final class TangledSynonymsTest {
         }
     }
 
-    /** Shows a known issue: slop counts the stored positions, which have lost the gap. */
     @Test
-    void aSloppyPhraseFindsWordsThatSynonymsHaveMovedCloser() throws IOException {
+    void aSloppyPhraseCountsTheWordsThatSynonymsHaveClosedUp() throws IOException {
         try (SearchRig rig = open("stop same", "stop same")) {
-            rig.load("{'title': 'stand for the tv'}");
+            rig.load("{'title': 'stand for tv'}", "{'title': 'stand for the tv'}");
             assertThat(ids(search(rig, "{'match_phrase': {'title': {'query': 'stand tv', 'slop': 1}}}", "")))
                     .containsExactly("0");
         }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.lucene.analysis.Analyzer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,21 +64,27 @@ public final class Untangled {
 
     /**
      * Whether the synonyms of an index's analyzer can put words of this phrase side by side that a document has apart. They close the gap
-     * of a word that was dropped ahead of them, and the words of two long forms share their positions. Under {@code unique} the index is
-     * meant to differ from the text, so the text cannot judge a hit.
+     * of a word that was dropped ahead of them, and the words of two long forms share their positions.
      */
     public static boolean mayJoin(Analyzer indexing, String phrase, boolean otherWords, AnalysisMeter meter) {
-        if (Trait.KEEPS_TOKENS.isOf(indexing)) return false;
         if (displacement(indexing, phrase, otherWords, meter) > 0) return true;
-        if (!(indexing instanceof Chain.Built custom) || !dropsBeforeSynonyms(custom.chain())) return false;
-        Analyzer untangled = custom.untangled();
-        return untangled != null && graphOf(untangled, phrase, meter).widestSynonym(otherWords) > 0;
+        return followsDropping(indexing, step -> step.kind() == Kind.SYNONYMS)
+                && graphOf(Objects.requireNonNull(of(indexing)), phrase, meter).widestSynonym(otherWords) > 0;
     }
 
-    private static boolean dropsBeforeSynonyms(Chain chain) {
-        return chain.filters().stream()
-                .dropWhile(step -> !step.traits().contains(Trait.DROPS))
-                .anyMatch(step -> step.kind() == Kind.SYNONYMS);
+    /** Whether it can bring any two words closer that have dropped ones between them. {@code flatten_graph} narrows such a gap. */
+    public static boolean narrowsGaps(Analyzer indexing) {
+        return followsDropping(
+                indexing, step -> step.kind() == Kind.SYNONYMS || step.traits().contains(Trait.KEEPS_GRAPH));
+    }
+
+    /** False if it has no untangled form. */
+    private static boolean followsDropping(Analyzer indexing, Predicate<Filter> later) {
+        return indexing instanceof Chain.Built custom
+                && custom.chain().filters().stream()
+                        .dropWhile(step -> !step.traits().contains(Trait.DROPS))
+                        .anyMatch(later)
+                && custom.untangled() != null;
     }
 
     private static WholeGraph graphOf(Analyzer untangled, String phrase, AnalysisMeter meter) {

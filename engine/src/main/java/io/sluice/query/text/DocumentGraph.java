@@ -5,17 +5,26 @@ import io.sluice.mapping.analysis.AnalyzedWord;
 import io.sluice.mapping.analysis.WholeGraph;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.jspecify.annotations.Nullable;
 
 /** One value of a document as a token graph, with the synonyms that indexing adds. A phrase is looked for along its paths. */
 final class DocumentGraph {
-    /** @param word null if it is dropped */
-    private record Edge(int to, @Nullable String word, boolean synonym) {}
+    /**
+     * @param word null if it is dropped
+     * @param repeats whether an earlier token is that word too
+     */
+    private record Edge(int to, @Nullable String word, boolean synonym, boolean repeats) {}
+
+    /** The words that one position of a path has. */
+    record Link(int to, List<String> words, boolean repeats) {}
 
     /** By the node that they leave. */
     private final List<List<Edge>> edges = new ArrayList<>();
@@ -23,6 +32,7 @@ final class DocumentGraph {
     /** The nodes between two words of a synonym. No phrase begins or ends there, or {@code apple tv} would find {@code ny tv}. */
     private final BitSet insideASynonym = new BitSet();
 
+    private final boolean wholeSynonyms;
     private final AnalysisMeter meter;
 
     /**
@@ -30,15 +40,18 @@ final class DocumentGraph {
      * @param wholeSynonyms false to treat the words of synonyms as the text's own
      */
     DocumentGraph(Analyzer untangled, String text, boolean wholeSynonyms, AnalysisMeter meter) {
+        this.wholeSynonyms = wholeSynonyms;
         this.meter = meter;
+        Set<String> seen = new HashSet<>();
         var ownNodes = new BitSet();
         int node = -1;
         for (AnalyzedWord token : new WholeGraph().during(() -> AnalyzedWord.of(untangled, text, meter))) {
             node = Math.max(0, node + token.increment());
             int to = node + token.span();
             while (edges.size() <= to) edges.add(new ArrayList<>(1));
-            boolean synonym = wholeSynonyms && WholeGraph.isSynonym(token.type());
-            edges.get(node).add(new Edge(to, WholeGraph.isDropped(token.type()) ? null : token.text(), synonym));
+            boolean synonym = WholeGraph.isSynonym(token.type());
+            String word = WholeGraph.isDropped(token.type()) ? null : token.text();
+            edges.get(node).add(new Edge(to, word, synonym, word != null && !seen.add(word)));
             if (wholeSynonyms) insideASynonym.set(node + 1, to);
             if (synonym) continue;
             ownNodes.set(node);
@@ -46,8 +59,42 @@ final class DocumentGraph {
         }
         insideASynonym.andNot(ownNodes);
         for (int hole = 0; hole < edges.size() - 1; hole++) {
-            if (edges.get(hole).isEmpty()) edges.get(hole).add(new Edge(hole + 1, null, false));
+            if (edges.get(hole).isEmpty()) edges.get(hole).add(new Edge(hole + 1, null, false, false));
         }
+    }
+
+    int lastNode() {
+        return Math.max(0, edges.size() - 1);
+    }
+
+    boolean isInsideASynonym(int node) {
+        return insideASynonym.get(node);
+    }
+
+    Stream<String> words() {
+        return edges.stream().flatMap(List::stream).flatMap(edge -> Stream.ofNullable(edge.word()));
+    }
+
+    /** A word and its synonym are two. To keep a hit of Lucene's, the forms that filters make of a word are one: a compound has all its parts. */
+    List<Link> linksFrom(int node) {
+        List<Link> links = new ArrayList<>();
+        Map<Integer, List<Edge>> forms = new TreeMap<>();
+        for (Edge edge : edges.get(node)) {
+            if (wholeSynonyms || edge.synonym()) links.add(linkOf(List.of(edge)));
+            else forms.computeIfAbsent(edge.to(), _ -> new ArrayList<>()).add(edge);
+        }
+        for (List<Edge> ofOneWord : forms.values()) links.add(linkOf(ofOneWord));
+        return links;
+    }
+
+    private static Link linkOf(List<Edge> parallel) {
+        return new Link(
+                parallel.getFirst().to(),
+                parallel.stream()
+                        .flatMap(edge -> Stream.ofNullable(edge.word()))
+                        .distinct()
+                        .toList(),
+                parallel.getFirst().repeats());
     }
 
     /**
@@ -85,8 +132,8 @@ final class DocumentGraph {
     }
 
     /** The gap of a stop word takes any one word, but not a synonym that stands for several. */
-    private static Predicate<Edge> matcherOf(List<String> forms, boolean isPrefix) {
-        if (forms.isEmpty()) return edge -> edge.word() == null || !edge.synonym();
+    private Predicate<Edge> matcherOf(List<String> forms, boolean isPrefix) {
+        if (forms.isEmpty()) return edge -> edge.word() == null || !(wholeSynonyms && edge.synonym());
         return edge -> edge.word() != null
                 && (isPrefix ? forms.stream().anyMatch(edge.word()::startsWith) : forms.contains(edge.word()));
     }

@@ -126,7 +126,7 @@ final class FieldQueryBuilder extends QueryBuilder {
     }
 
     private Query withUntangled(Query phrase, String text, int slop) {
-        if (group.size() > 1 || !(field instanceof MappedText words) || !hasPositions(field)) return phrase;
+        if (!(field instanceof MappedText words) || !hasPositions(field)) return phrase;
         QueryScope scope = matcher.scope();
         var untangled = new UntangledPhrase(scope, words, analyzer, slop, phraseExpansions);
         return scope.meter()

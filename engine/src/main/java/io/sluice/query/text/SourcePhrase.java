@@ -3,12 +3,13 @@ package io.sluice.query.text;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.analysis.AnalysisMeter;
+import io.sluice.mapping.analysis.Trait;
 import io.sluice.mapping.analysis.Untangled;
 import io.sluice.mapping.field.MappedText;
 import io.sluice.source.SourcePaths;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 
 /**
@@ -16,6 +17,7 @@ import org.apache.lucene.analysis.Analyzer;
  *
  * @param unfinished whether its last word is a prefix
  * @param wholeSynonyms whether a document's synonym counts only as a whole. So it does to add a hit, but not to keep one of Lucene's
+ * @param dropsRepeats whether its own repeated words may be left out, as {@code unique} does
  */
 record SourcePhrase(
         Schema schema,
@@ -23,12 +25,26 @@ record SourcePhrase(
         List<List<Wording>> stretches,
         int slop,
         boolean unfinished,
-        boolean wholeSynonyms) {
+        boolean wholeSynonyms,
+        boolean dropsRepeats) {
     boolean isIn(JsonNode source, AnalysisMeter meter) {
         Analyzer untangled = Objects.requireNonNull(Untangled.of(field.analyzer()));
-        return SourcePaths.valuesAndNulls(source, schema.sourcePaths(field))
-                .flatMap(value -> Stream.ofNullable(field.indexedText(value)))
-                .anyMatch(text -> new DocumentGraph(untangled, text, wholeSynonyms, meter)
-                        .hasPhrase(stretches, slop, unfinished));
+        List<DocumentGraph> values = new ArrayList<>();
+        for (JsonNode value : SourcePaths.valuesAndNulls(source, schema.sourcePaths(field))
+                .toList()) {
+            String text = field.indexedText(value);
+            if (text == null) continue;
+            values.add(new DocumentGraph(untangled, text, wholeSynonyms, meter));
+            // Most hits have the words in order, which is far quicker to find.
+            if (values.getLast().hasPhrase(stretches, slop, unfinished)) return true;
+        }
+        boolean mayCrossValues = values.size() > 1 && field.positionGap() < Wording.lengthOf(stretches) - 1;
+        return (slop > 0 || mayCrossValues || dropsRepeats || skipsRepeats())
+                && new LoosePhrase(this, values, meter).isFound();
+    }
+
+    /** Whether a hit is kept that has the phrase once {@code unique} has dropped the document's repeated words. */
+    boolean skipsRepeats() {
+        return !wholeSynonyms && Trait.KEEPS_TOKENS.isOf(field.analyzer());
     }
 }

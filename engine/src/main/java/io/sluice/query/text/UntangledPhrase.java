@@ -4,6 +4,7 @@ import io.sluice.mapping.analysis.Trait;
 import io.sluice.mapping.analysis.Untangled;
 import io.sluice.mapping.field.MappedText;
 import io.sluice.query.clause.FurtherReading;
+import io.sluice.query.clause.Queries;
 import io.sluice.query.limit.QueryScope;
 import java.util.List;
 import java.util.stream.Stream;
@@ -34,7 +35,7 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
         if (untangled == null) return null;
         WordGraph graph = WordGraph.of(untangled, field.name(), text, scope);
         List<List<Wording>> stretches = graph.isMended() ? GraphPhrase.trimmed(graph.stretches()) : List.of();
-        int length = lengthOf(stretches);
+        int length = Wording.lengthOf(stretches);
         if (length == 0) return null;
         long displacement = length == 1 ? 0 : displacement(text, graph);
         if (displacement == 0 && !(tangles && graph.isMisreadBy(searching))) return null;
@@ -43,7 +44,9 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
 
     /** How far the field's synonyms can move a word of any form of the text. */
     int displacement(String text, WordGraph graph) {
-        return Untangled.displacement(field.analyzer(), text, hasOtherWords(graph), scope.meter());
+        // With slop any word may lie between those of the phrase, and any synonym may reach past the end of a value.
+        boolean anyWord = slop > 0 || field.positionGap() < Wording.lengthOf(graph.stretches()) - 1;
+        return Untangled.displacement(field.analyzer(), text, anyWord || hasOtherWords(graph), scope.meter());
     }
 
     /** An unfinished word can become one that a rule has. */
@@ -54,20 +57,20 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
     /** The same for a phrase that is analyzed already. */
     @Nullable
     Query beyond(Query found, List<List<Wording>> stretches, long displacement) {
-        int length = lengthOf(stretches);
+        int length = Wording.lengthOf(stretches);
         // The other readings are opened a second time.
         for (int number = 1; number <= length; number++) scope.phrases().onToken(number, 1, 1);
         List<List<Wording>> start = startOf(stretches);
         boolean isCut = start.size() < stretches.size();
         if (isCut && Untangled.of(field.analyzer()) == null) return null;
-        long reach = Math.min(Integer.MAX_VALUE, slop + displacement * length);
+        long reach = Math.min(Integer.MAX_VALUE, slop + displacement * ((long) length + slop));
         var words = new GraphPhrase(scope, field.name(), (int) reach, isCut ? 0 : expansions);
         return new UntangledPhraseQuery(
                 field.name(),
                 new FurtherReading(displacement == Untangled.ANY_DISTANCE ? words.anywhere(start) : words.build(start)),
                 new FurtherReading(found),
                 displacement > 0 || isCut
-                        ? new SourcePhrase(scope.schema(), field, stretches, slop, expansions > 0, true)
+                        ? new SourcePhrase(scope.schema(), field, stretches, slop, expansions > 0, true, false)
                         : null);
     }
 
@@ -79,8 +82,7 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
      */
     Query confirmed(Query phrase, String text, boolean spoiled) {
         boolean mayLoseGaps = spoiled && (Trait.DROPS.isOf(searching) || Trait.SHIFTS_NODES.isOf(searching));
-        // Without a gap between its values, a field has phrases that no one value has.
-        boolean mayJoin = slop == 0 && field.positionGap() > 0 && Trait.ADDS_SYNONYMS.isOf(field.analyzer());
+        boolean mayJoin = Trait.ADDS_SYNONYMS.isOf(field.analyzer());
         Analyzer untangled = mayLoseGaps || mayJoin ? Untangled.of(searching) : null;
         if (untangled == null) return phrase;
         WordGraph graph = WordGraph.of(untangled, field.name(), text, scope);
@@ -88,10 +90,7 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
         Query check = null;
         if (mayLoseGaps && hasGap(stretches) && (!Trait.TANGLES_PATHS.isOf(searching) || graph.isMisreadBy(searching)))
             check = withGaps(phrase, stretches);
-        else if (mayJoin
-                && lengthOf(stretches) > 1
-                && Untangled.mayJoin(field.analyzer(), text, hasOtherWords(graph), scope.meter()))
-            check = bySource(phrase, stretches);
+        else if (mayJoin && Wording.lengthOf(stretches) > 1) check = ifJoined(phrase, text, graph, stretches);
         if (check == null) return phrase;
         Query both = new BooleanQuery.Builder()
                 .add(phrase, Occur.MUST)
@@ -99,6 +98,31 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
                 .build();
         // A bare list of clauses would be given a [minimum_should_match].
         return new DisjunctionMaxQuery(List.of(both), 0);
+    }
+
+    /** Null if the field's synonyms cannot have moved its words together. */
+    private @Nullable Query ifJoined(Query phrase, String text, WordGraph graph, List<List<Wording>> stretches) {
+        Analyzer indexing = field.analyzer();
+        if (Untangled.mayJoin(indexing, text, hasOtherWords(graph), scope.meter()) || mayShareAWord(text))
+            return bySource(phrase, stretches);
+        // No rule touches its words, but one may touch a word between them.
+        boolean hasGap = hasGap(stretches);
+        if ((slop == 0 && !hasGap) || !Untangled.narrowsGaps(indexing)) return null;
+        return hasGap || startOf(stretches).size() < stretches.size()
+                ? bySource(phrase, stretches)
+                : bySource(phrase, stretches, new GraphPhrase(scope, field.name(), 0, expansions).build(stretches));
+    }
+
+    /** Whether two of its words are synonyms in the field, so that with slop one word of a document would do for both. */
+    private boolean mayShareAWord(String text) {
+        Analyzer untangled = slop > 0 ? Untangled.of(field.analyzer()) : null;
+        if (untangled == null) return false;
+        WordGraph stored = WordGraph.of(untangled, field.name(), text, scope);
+        List<List<String>> forms = stored.stretches().stream()
+                .flatMap(List::stream)
+                .flatMap(way -> way.positions().stream())
+                .toList();
+        return stored.hasSynonyms() && new Wording(forms).repeatsAWord();
     }
 
     private static boolean hasGap(List<List<Wording>> stretches) {
@@ -116,16 +140,22 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
             return new GraphPhrase(scope, field.name(), slop, start.size() < stretches.size() ? 0 : expansions)
                     .build(start);
         }
-        // In a source, slop lets no words change places.
-        return slop > 0 || Untangled.of(indexing) == null ? null : bySource(phrase, stretches);
+        return Untangled.of(indexing) == null ? null : bySource(phrase, stretches);
     }
 
     private Query bySource(Query phrase, List<List<Wording>> stretches) {
+        return bySource(phrase, stretches, MatchNoDocsQuery.INSTANCE);
+    }
+
+    /** @param certain the hits whose sources need not be read */
+    private Query bySource(Query phrase, List<List<Wording>> stretches, Query certain) {
         // The phrase is opened a second time.
-        int length = lengthOf(stretches);
+        int length = Wording.lengthOf(stretches);
         for (int number = 1; number <= length; number++) scope.phrases().onToken(number, 1, 1);
-        var check = new SourcePhrase(scope.schema(), field, stretches, 0, expansions > 0, false);
-        return new UntangledPhraseQuery(field.name(), new FurtherReading(phrase), MatchNoDocsQuery.INSTANCE, check);
+        var check = new SourcePhrase(
+                scope.schema(), field, stretches, slop, expansions > 0, false, Trait.KEEPS_TOKENS.isOf(searching));
+        Query doubtful = new UntangledPhraseQuery(field.name(), new FurtherReading(phrase), certain, check);
+        return certain instanceof MatchNoDocsQuery ? doubtful : Queries.any(List.of(certain, doubtful));
     }
 
     /** As much of a long phrase as candidates are found by. */
@@ -136,16 +166,5 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
             if (terms > MOST_TERMS) break;
         }
         return stretches.subList(0, end);
-    }
-
-    private static int lengthOf(List<List<Wording>> stretches) {
-        return stretches.stream().mapToInt(UntangledPhrase::longest).sum();
-    }
-
-    private static int longest(List<Wording> stretch) {
-        return stretch.stream()
-                .mapToInt(wording -> wording.positions().size())
-                .max()
-                .orElse(0);
     }
 }

@@ -25,6 +25,16 @@ record Wording(List<List<String>> positions) {
                 .sum();
     }
 
+    /** The most positions that one wording of each stretch can take. */
+    static int lengthOf(List<List<Wording>> stretches) {
+        return stretches.stream()
+                .mapToInt(stretch -> stretch.stream()
+                        .mapToInt(wording -> wording.positions.size())
+                        .max()
+                        .orElse(0))
+                .sum();
+    }
+
     boolean isGap() {
         return words() == 0;
     }
