@@ -21,7 +21,7 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.jspecify.annotations.Nullable;
 
-/** Lucene's usual expansion of a fuzzy word, into {@link BlendedTerm}s. */
+/** Lucene's usual expansion of a fuzzy word, into {@link BlendedTerm}s. Only {@link LiveTerms} use it up. */
 final class FuzzyRewrite extends MultiTermQuery.RewriteMethod {
     /** For a term, and again for its place in each segment. */
     private static final long TERM_BYTES = 128;
@@ -43,8 +43,7 @@ final class FuzzyRewrite extends MultiTermQuery.RewriteMethod {
                 : null;
         expanded = near != null
                 ? blended(near)
-                : distinct(FuzzyQuery.defaultRewriteMethod(maxExpansions)
-                        .rewrite(searcher, word)
+                : distinct(LiveTerms.expand(word, FuzzyQuery.defaultRewriteMethod(maxExpansions), maxExpansions, searcher)
                         .rewrite(searcher));
         // Only a text with very many fuzzy words gets this far.
         if (known.size() >= IndexSearcher.getMaxClauseCount()) {

@@ -2,6 +2,8 @@ package io.sluice.query.phrase;
 
 import io.sluice.query.clause.FurtherReading;
 import io.sluice.query.clause.Queries;
+import io.sluice.query.limit.RequestWork;
+import io.sluice.query.pattern.LiveTerms;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
@@ -24,6 +27,7 @@ import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.MultiPhraseQuery;
+import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
@@ -36,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A phrase whose last word is unfinished. That word stands for the first terms that start with it, in the order of
- * terms, so the answer does not depend on how the shard is split into segments.
+ * terms, so the answer does not depend on how the shard is split into segments. Only {@link LiveTerms} use them up.
  */
 public final class PhrasePrefixQuery extends Query {
     private final MultiPhraseQuery phrase;
@@ -92,10 +96,10 @@ public final class PhrasePrefixQuery extends Query {
         Term[][] words = phrase.getTermArrays();
         int[] positions = phrase.getPositions();
         int last = words.length - 1;
-        TreeSet<Term> expansions = new TreeSet<>();
-        for (LeafReaderContext leaf : searcher.getLeafContexts()) {
-            for (Term prefix : words[last])
-                expand(prefix, Terms.getTerms(leaf.reader(), prefix.field()).iterator(), expansions);
+        NavigableSet<Term> expansions = expand(words[last], searcher, _ -> true);
+        if (expansions.size() == maxExpansions && searcher.getIndexReader().hasDeletions()) {
+            var live = new LiveTerms(searcher.getIndexReader());
+            if (!expansions.stream().allMatch(live::has)) expansions = expand(words[last], searcher, live::has);
         }
         if (expansions.isEmpty()) return MatchNoDocsQuery.INSTANCE;
         var expanded = new MultiPhraseQuery.Builder().setSlop(phrase.getSlop());
@@ -104,16 +108,26 @@ public final class PhrasePrefixQuery extends Query {
                 expanded.add(expansions.toArray(Term[]::new), positions[last]).build());
     }
 
-    private void expand(Term prefix, TermsEnum terms, NavigableSet<Term> expansions) throws IOException {
-        if (terms.seekCeil(prefix.bytes()) == TermsEnum.SeekStatus.END) return;
-        BytesRef term = terms.term();
-        for (int taken = 0;
-                taken < maxExpansions && term != null && StringHelper.startsWith(term, prefix.bytes());
-                taken++) {
-            expansions.add(new Term(prefix.field(), term));
-            if (expansions.size() > maxExpansions) expansions.pollLast();
-            term = terms.next();
+    private NavigableSet<Term> expand(Term[] prefixes, IndexSearcher searcher, Predicate<Term> counts)
+            throws IOException {
+        TreeSet<Term> expansions = new TreeSet<>();
+        for (LeafReaderContext leaf : searcher.getLeafContexts()) {
+            for (Term prefix : prefixes) {
+                TermsEnum terms = RequestWork.checkingIn(
+                        Terms.getTerms(leaf.reader(), prefix.field()).iterator());
+                if (terms.seekCeil(prefix.bytes()) == TermsEnum.SeekStatus.END) continue;
+                for (BytesRef bytes = terms.term();
+                        bytes != null && StringHelper.startsWith(bytes, prefix.bytes());
+                        bytes = terms.next()) {
+                    if (expansions.size() == maxExpansions
+                            && bytes.compareTo(expansions.last().bytes()) >= 0) break;
+                    var term = new Term(prefix.field(), bytes);
+                    if (!expansions.contains(term) && counts.test(term)) expansions.add(term);
+                    if (expansions.size() > maxExpansions) expansions.pollLast();
+                }
+            }
         }
+        return expansions;
     }
 
     /**
@@ -139,8 +153,32 @@ public final class PhrasePrefixQuery extends Query {
     /** Stands for the first terms, in their order, that start with the prefix. */
     public static SpanQuery firstEndings(Term prefix, int count) {
         var endings = new SpanMultiTermQueryWrapper<>(new PrefixQuery(prefix));
-        endings.setRewriteMethod(new SpanMultiTermQueryWrapper.TopTermsSpanBooleanQueryRewrite(count));
+        endings.setRewriteMethod(new FirstTerms(count));
         return endings;
+    }
+
+    private static final class FirstTerms extends SpanMultiTermQueryWrapper.SpanRewriteMethod {
+        private final int count;
+
+        FirstTerms(int count) {
+            this.count = count;
+        }
+
+        @Override
+        public SpanQuery rewrite(IndexSearcher searcher, MultiTermQuery prefix) throws IOException {
+            var first = new SpanMultiTermQueryWrapper.TopTermsSpanBooleanQueryRewrite(count);
+            return (SpanQuery) LiveTerms.expand(prefix, first, count, searcher);
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof FirstTerms terms && count == terms.count;
+        }
+
+        @Override
+        public int hashCode() {
+            return count;
+        }
     }
 
     @Override

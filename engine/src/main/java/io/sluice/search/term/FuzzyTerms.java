@@ -15,7 +15,7 @@ import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the terms of one shard that a fuzzy word stands for: the same that Lucene would, with the same boosts. */
+/** Finds the terms of one shard that a fuzzy word stands for: the same that its rewriting would without them in memory, with the same boosts. */
 final class FuzzyTerms {
     /** Running a fuzzy word's automaton on a segment costs about as much as reading one in so many of its terms. */
     private static final int TERMS_A_TERM_READ = 32;
@@ -105,18 +105,18 @@ final class FuzzyTerms {
 
     private List<KnownTerms.Neighbour> nearest(int most, ShardTermStates termStates) throws IOException {
         List<Found> all = new ArrayList<>(found.values());
-        if (all.size() > most) {
-            all.sort(Comparator.<Found>comparingDouble(one -> -one.likeness).thenComparing(one -> one.text));
-            all = all.subList(0, most);
-        }
-        all.sort(Comparator.comparing(one -> one.text));
-        List<KnownTerms.Neighbour> nearest = new ArrayList<>(all.size());
+        boolean isFull = all.size() >= most;
+        if (isFull) all.sort(Comparator.<Found>comparingDouble(one -> -one.likeness).thenComparing(one -> one.text));
+        List<KnownTerms.Neighbour> nearest = new ArrayList<>(Math.min(most, all.size()));
         for (Found one : all) {
+            if (nearest.size() == most) break;
             ShardTerm term = termStates.find(new Term(query.getField(), one.text));
             if (one.segments.get(termStates.largest().ord)) one.segments.or(spared);
             term.isOnlyIn(one.segments);
+            if (isFull && !term.isLive()) continue;
             nearest.add(new KnownTerms.Neighbour(term.term(), Math.max(0, one.likeness), term.states()));
         }
+        nearest.sort(Comparator.comparing(one -> one.term().bytes()));
         return nearest;
     }
 }

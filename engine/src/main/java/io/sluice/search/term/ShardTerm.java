@@ -5,11 +5,13 @@ import io.sluice.index.document.BooleanTerms;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.memory.OffHeapMemory;
 import io.sluice.search.column.Thresholds;
+import io.sluice.query.pattern.LiveTerms;
 import io.sluice.search.plan.ShardPlan;
 import io.sluice.search.plan.Technique.Cache;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
@@ -18,6 +20,7 @@ import org.apache.lucene.index.TermStates;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.TermStatistics;
+import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
@@ -145,6 +148,20 @@ public final class ShardTerm {
     /** Deleted documents count. */
     public int docFreq(LeafReaderContext segment) throws IOException {
         return in(segment).docFreq;
+    }
+
+    /** As {@link LiveTerms#has}. It reads postings only if the counts of no segment tell. */
+    boolean isLive() throws IOException {
+        for (LeafReaderContext segment : field.all.segments) {
+            int docFreq = in(segment).docFreq;
+            if (docFreq > 0 && docFreq > segment.reader().numDeletedDocs()) return true;
+        }
+        for (LeafReaderContext segment : field.all.segments) {
+            if (in(segment).docFreq == 0) continue;
+            Bits live = Objects.requireNonNull(segment.reader().getLiveDocs());
+            if (LiveTerms.hasLiveDoc(postings(segment, PostingsEnum.NONE), live)) return true;
+        }
+        return false;
     }
 
     /** Null if no document has it. */
