@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.AtFeatureLevel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -136,6 +137,36 @@ class CompositeKeysTest {
                 }
             }
         }
+    }
+
+    private static List<String> keysOf(Iterable<JsonNode> buckets) {
+        List<String> keys = new ArrayList<>();
+        buckets.forEach(bucket -> keys.add(bucket.at("/key/f").asText()));
+        return keys;
+    }
+
+    @Test
+    void addressesComeInTheirOrderHoweverTheyAreSpelled() {
+        List<String> rising = List.of("::1", "::2", "9.0.0.1", "10.0.0.1");
+        for (String indices : List.of("ip", "ip,items")) {
+            assertThat(keysOf(checkPages(indices, clause("terms", "field", "f"))))
+                    .isEqualTo(rising);
+            assertThat(keysOf(checkPages(indices, clause("terms", "field", "f", "order", "desc"))))
+                    .isEqualTo(rising.reversed());
+            Map.of("0:0:0:0:0:0:0:2", 2, "::ffff:9.0.0.1", 3, "9.255.0.0", 3, "100.0.0.0", 4)
+                    .forEach((after, seen) -> assertThat(keysOf(page(indices, clause("terms", "field", "f"), 9, object("f", after))
+                                    .at("/aggregations/c/buckets")))
+                            .as(after)
+                            .isEqualTo(rising.subList(seen, 4)));
+        }
+        SearchRig.assertFails(page("ip", clause("terms", "field", "f"), 9, object("f", "x")), 400, "not an IP");
+    }
+
+    @Test
+    @AtFeatureLevel(3)
+    void besideOlderNodesAddressesComeInTheOrderOfTheirTexts() {
+        assertThat(keysOf(checkPages("ip", clause("terms", "field", "f"))))
+                .containsExactly("10.0.0.1", "9.0.0.1", "::1", "::2");
     }
 
     @Test

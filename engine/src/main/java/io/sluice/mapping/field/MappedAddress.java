@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.apache.lucene.document.InetAddressPoint;
@@ -31,6 +32,15 @@ public final class MappedAddress extends MappedField {
     /** The one way in which doc values spell that address. Text that is not an address is a 400. */
     public String canonical(String text) {
         return Values.read(this, () -> NetUtil.toAddressString(parse(text)));
+    }
+
+    /** In the addresses' order, however they are spelled. Other texts come last, in their own. */
+    public static int compare(String one, String other) {
+        InetAddress first = NetUtil.createInetAddressFromIpAddressString(one);
+        InetAddress second = NetUtil.createInetAddressFromIpAddressString(other);
+        if (first != null && second != null)
+            return Arrays.compareUnsigned(InetAddressPoint.encode(first), InetAddressPoint.encode(second));
+        return first == null && second == null ? one.compareTo(other) : first == null ? 1 : -1;
     }
 
     @Override

@@ -48,6 +48,9 @@ public final class Aggregations {
     private record Named(
             String name, Aggregation aggregation, @Nullable JsonNode meta) {}
 
+    /** From feature level 4, the node that takes a search gives this option to each source of a composite whose keys are IP addresses. */
+    public static final String BY_ADDRESS = "by_address";
+
     public static final Aggregations NONE = new Aggregations(List.of(), Json.object());
 
     private final List<Named> members;

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
+import io.sluice.mapping.field.MappedAddress;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.search.syntax.Options;
 import io.sluice.search.syntax.Scalars;
@@ -20,6 +21,7 @@ final class CompositePart {
     private final boolean descending;
     private final boolean missingFirst;
     private final boolean formatted;
+    private final boolean byAddress;
 
     CompositePart(JsonNode definition) {
         name = onlyKey("sources", definition);
@@ -34,6 +36,7 @@ final class CompositePart {
         source =
                 new FieldSource(type, options, grid == null ? "keyword" : grid instanceof DateGrid ? "date" : "double");
         formatted = options.get("format") != null;
+        byAddress = options.flag(Aggregations.BY_ADDRESS, false);
         descending = "desc".equals(Options.choice(options, "order", "asc", "desc"));
         keepsMissing = options.flag("missing_bucket", false);
         String place = Options.choice(options, "missing_order", "default", "first", "last");
@@ -51,7 +54,13 @@ final class CompositePart {
         if (one == null || other == null)
             return Boolean.compare((one == null) != missingFirst, (other == null) != missingFirst);
         if (one.equals(other)) return 0;
-        return descending ? Scalars.compare(other, one) : Scalars.compare(one, other);
+        return descending ? ascending(other, one) : ascending(one, other);
+    }
+
+    private int ascending(Object one, Object other) {
+        return byAddress && one instanceof String first && other instanceof String second
+                ? MappedAddress.compare(first, second)
+                : Scalars.compare(one, other);
     }
 
     Column column(Scope scope) {
@@ -85,6 +94,7 @@ final class CompositePart {
         if (!value.isValueNode() || (value.isNull() && !keepsMissing))
             throw SluiceException.illegalArgument("[after] needs a value for the source [" + name + "]");
         if (value.isNull()) return null;
+        if (byAddress && column instanceof KeywordColumn) return column.keyOf(value);
         if (!(column instanceof NumberColumn numbers)) return value.asText();
         if (value.isIntegralNumber())
             return value.canConvertToLong() ? (Number) value.longValue() : value.bigIntegerValue();

@@ -18,6 +18,8 @@ final class Mentions {
 
     boolean namesIndexField;
 
+    boolean namesComposite;
+
     /** Whether it may add inner hits or the names of queries to its hits. */
     boolean mayShowInHits;
 
@@ -42,6 +44,7 @@ final class Mentions {
                         mayShowInHits = true;
                     }
                     case "_index" -> namesIndexField = true;
+                    case "composite" -> namesComposite = true;
                     default -> {}
                 }
                 namesIndexField |= IndexFieldTexts.areIn(member.getKey(), member.getValue());

@@ -46,6 +46,7 @@ public final class SearchBody {
     private final Techniques disabled;
     private final boolean namesIndexField;
     private final boolean mayShowInHits;
+    private final boolean namesComposite;
 
     /** Null for a body that was parsed as a whole. */
     private final @Nullable SearchBody frame;
@@ -74,6 +75,7 @@ public final class SearchBody {
         options.finish();
         this.namesIndexField = mentions.namesIndexField;
         this.mayShowInHits = mentions.mayShowInHits;
+        this.namesComposite = mentions.namesComposite && !aggregations.isEmpty();
         this.frame = null;
         this.lookups = mentions.mayReferElsewhere ? TermsLookup.in(json) : List.of();
         this.aggregatedFields = aggregations.isEmpty() ? List.of() : List.copyOf(mentions.fields);
@@ -92,6 +94,7 @@ public final class SearchBody {
         this.disabled = frame.disabled;
         this.namesIndexField = frame.namesIndexField || inQuery.namesIndexField;
         this.mayShowInHits = frame.mayShowInHits || inQuery.mayShowInHits;
+        this.namesComposite = frame.namesComposite;
         this.frame = frame;
         this.lookups = List.of();
         this.aggregatedFields = frame.aggregatedFields;
@@ -198,6 +201,11 @@ public final class SearchBody {
     /** Whether it may have a query on {@code _index}. */
     public boolean namesIndexField() {
         return namesIndexField;
+    }
+
+    /** Whether it may have {@link AddressSources}. */
+    public boolean namesComposite() {
+        return namesComposite;
     }
 
     /** If so, it must be run even if its answer is known. */

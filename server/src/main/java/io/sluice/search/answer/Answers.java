@@ -1,6 +1,7 @@
 package io.sluice.search.answer;
 
 import io.sluice.capacity.Cancellable;
+import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
@@ -15,7 +16,9 @@ import io.sluice.search.gather.Gatherer;
 import io.sluice.search.gather.Renewal;
 import io.sluice.search.gather.ResolvedSearch;
 import io.sluice.search.insight.RunningSearches;
+import io.sluice.search.message.AddressSources;
 import io.sluice.search.message.IndexRef;
+import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.serve.SearchThreads;
@@ -27,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a search and makes its answer. Any thread may call it, and no call blocks. */
@@ -56,8 +60,22 @@ public final class Answers {
 
     /** It never throws, so a caller may leave its tidying to the future. Cancelling that stops the search. */
     public CompletableFuture<Answer> to(ResolvedSearch search, AnswerStyle style) {
-        return running.track(
-                search, Cancellable.then(CompletableFuture.completedFuture(search), _ -> run(search, style)));
+        return running.track(search, Cancellable.then(withAddressesMarked(search), marked -> run(marked, style)));
+    }
+
+    /** Older nodes order addresses as text, and all must agree. */
+    private CompletableFuture<ResolvedSearch> withAddressesMarked(ResolvedSearch search) {
+        SearchBody body = search.task().body();
+        if (!body.namesComposite() || !Formats.atLevel(Formats.LINEAGE_LEVEL))
+            return CompletableFuture.completedFuture(search);
+        Catalog known = catalog.current();
+        List<IndexMetadata> indices = search.shards().stream()
+                .map(shard -> shard.index().uuid())
+                .distinct()
+                .flatMap(uuid -> Stream.ofNullable(known.byUuid(uuid)))
+                .toList();
+        return schemas.prepare(indices, IndexMetadata::uuid)
+                .thenApply(_ -> search.with(AddressSources.mark(body, schemas.ofEach(indices))));
     }
 
     public RunningSearches running() {

@@ -2,6 +2,7 @@ package io.sluice.search.gather;
 
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Moment;
+import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.request.SearchRequest;
@@ -34,6 +35,10 @@ public record ResolvedSearch(
     /** The same search, for which no shard is asked. */
     public ResolvedSearch outOfTime() {
         return new ResolvedSearch(task, shards, preference, allowPartial, Duration.ZERO, started, memory);
+    }
+
+    public ResolvedSearch with(SearchBody body) {
+        return new ResolvedSearch(task.with(body), shards, preference, allowPartial, timeout, started, memory);
     }
 
     public Duration timeLeft() {
