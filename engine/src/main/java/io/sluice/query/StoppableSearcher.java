@@ -65,6 +65,15 @@ public class StoppableSearcher extends IndexSearcher {
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality")
+    public Query rewrite(Query original) throws IOException {
+        Query query = original;
+        for (Query plainer = query.rewrite(this); plainer != query; plainer = query.rewrite(this)) query = plainer;
+        query.visit(new ClauseCounter());
+        return query;
+    }
+
+    @Override
     public Weight createWeight(Query query, ScoreMode mode, float boost) throws IOException {
         if (++weights % WEIGHTS_BETWEEN_CHECKS == 0) RequestWork.checkIn();
         return cached(ClaimingWeight.of(query, stoppableWeight(query, mode, boost), mode, open), mode);

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
 import org.apache.lucene.document.Field;
+import org.apache.lucene.document.LongField;
 import org.apache.lucene.document.TextField;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
@@ -59,6 +60,18 @@ class StoppableSearcherTest {
         var phrase = new MultiPhraseQuery.Builder().setSlop(slop);
         for (String word : words) phrase.add(new Term[] {new Term(FIELD, word), new Term(FIELD, synonym)});
         return phrase.build();
+    }
+
+    @Test
+    void aListOfNumbersIsOneClause() throws IOException {
+        IndexSearcher searcher = new StoppableSearcher(index(List.of("ha")), _ -> {});
+        var most = new BooleanQuery.Builder();
+        for (int n = 0; n < IndexSearcher.getMaxClauseCount(); n++)
+            most.add(LongField.newSetQuery("price", n, n + 7_000), Occur.SHOULD);
+        assertThat(searcher.rewrite(most.build())).isEqualTo(most.build());
+        Query more = new DisjunctionMaxQuery(
+                List.of(most.build(), LongField.newSetQuery("size", 1, 2), LongField.newSetQuery("size", 3, 4)), 0);
+        assertThatThrownBy(() -> searcher.rewrite(more)).isInstanceOf(IndexSearcher.TooManyClauses.class);
     }
 
     @ParameterizedTest
