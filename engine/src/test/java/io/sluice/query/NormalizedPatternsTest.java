@@ -8,11 +8,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.Edition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -51,16 +55,22 @@ class NormalizedPatternsTest {
             new Normalizer("alphanumeric", text -> text.replaceAll("[^a-zA-Z0-9]", "")));
 
     private static MemoryIndex index(String filters, List<String> values) {
-        List<String> names = List.of(filters.split(" ", -1));
+        return index(filters, values, Edition.NEWEST.stored());
+    }
+
+    private static MemoryIndex index(String filters, List<String> values, String edition) {
+        List<String> names = List.of(filters.replace(" pairs", "").split(" ", -1));
+        List<String> ofCharacters = filters.endsWith(" pairs") ? List.of("pairs") : List.of();
         ObjectNode analysis = object(
                 "filter", json(FILTERS),
-                "normalizer", clause("own", "filter", names),
+                "normalizer", clause("own", "filter", names, "char_filter", ofCharacters),
+                "char_filter", json("{'pairs': {'type': 'mapping', 'mappings': ['ph => f']}}"),
                 "analyzer", clause("own", "tokenizer", "keyword", "filter", names));
         ObjectNode mappings = json("""
                 {'properties':{'k':{'type':'keyword','normalizer':'own'},'t':{'type':'text','analyzer':'own'},
                   'v':{'type':'keyword','normalizer':'own','index':false}}}""");
         return new MemoryIndex(
-                Schema.of(object("analysis", analysis), mappings),
+                Schema.of(object("corrected", edition, "analysis", analysis), mappings),
                 values.stream()
                         .map(value -> object("k", value, "t", value, "v", value))
                         .toList());
@@ -185,14 +195,63 @@ class NormalizedPatternsTest {
                 .hasMessageContaining("too many forms");
     }
 
-    /** OpenSearch 3.5 gives each of these answers. Values with one term must match alike, and "fone" has no {@code p}. */
+    /** OpenSearch 3.5 misses each. "fone" has the same term, but no {@code p}. */
     @ParameterizedTest
-    @CsvSource({"wildcard, p?one", "wildcard, *hone", "regexp, p.one", "prefix, p"})
-    void aWildcardStandsForCharactersOfTheNormalizedTerm(String type, String pattern) throws IOException {
-        List<String> values = List.of("phone");
-        MemoryIndex index = index("sound", values);
-        for (String ofTheTerm : List.of("ph?ne", "?one", "f*"))
-            assertThat(found(index, values, clause("wildcard", "k", ofTheTerm))).isEqualTo(values);
-        assertThat(found(index, values, clause(type, "k", pattern))).isEmpty();
+    @CsvSource({"wildcard, p?one", "wildcard, *hone", "regexp, p.one", "prefix, p", "query_string, k:P?one"})
+    void aPatternMaySplitLettersThatTheNormalizerJoins(String type, String pattern) throws IOException {
+        List<String> values = List.of("Phone", "fone", "fish");
+        MemoryIndex index = index("lowercase sound", values);
+        for (String ofTheTerm : List.of("ph?ne", "?one", "fo*"))
+            assertThat(found(index, values, clause("wildcard", "k", ofTheTerm))).containsExactly("Phone", "fone");
+        assertThat(index.search(clause(type, type.equals("query_string") ? "query" : "k", pattern)))
+                .isEqualTo(Map.of("d0", 1f));
+    }
+
+    /** Shows a known issue of indices from before feature level 4. */
+    @Test
+    void anOldIndexHasOnlyTheTerm() throws IOException {
+        assertThat(index("sound", List.of("phone"), "0.6").search(clause("wildcard", "k", "p?one")))
+                .isEmpty();
+    }
+
+    /** A pattern finds a value by its term, and by what is left of it if no letters are joined. */
+    @ParameterizedTest
+    @CsvSource({"dashless lowercase sound, ph, f", "dashless lowercase once, aa, a", "dashless lowercase pairs, ph, f"})
+    void randomPatternsFindEachValueAsItWasWritten(String filters, String pair, String joined) throws IOException {
+        var random = new Random(69);
+        List<String> values = IntStream.range(0, 300)
+                .mapToObj(_ -> drawn(random, "pPhhfaa-", 5))
+                .toList();
+        MemoryIndex index = index(filters, values);
+        UnaryOperator<String> apart = text -> text.toLowerCase(Locale.ROOT).replace("-", "");
+        UnaryOperator<String> term = text -> filters.endsWith("pairs")
+                ? apart.apply(text.replace(pair, joined))
+                : apart.apply(text).replace(pair, joined);
+        for (int round = 0; round < 200; round++) {
+            String pattern = drawn(random, "pPhhfaa?*", 4);
+            Function<UnaryOperator<String>, Predicate<String>> matches = form -> value -> form.apply(value)
+                    .matches(form.apply(pattern).replace("?", ".").replace("*", ".*"));
+            List<String> expected = values.stream()
+                    .filter(matches.apply(term).or(matches.apply(apart)))
+                    .toList();
+            String field = random.nextBoolean() ? "k" : "v";
+            for (ObjectNode query : List.of(
+                    clause("wildcard", field, pattern),
+                    clause("regexp", field, pattern.replace("?", ".").replace("*", ".*"))))
+                assertThat(found(index, values, query)).as("%s", query).isEqualTo(expected);
+        }
+    }
+
+    private static String drawn(Random random, String characters, int most) {
+        return random.ints(1 + random.nextInt(most), 0, characters.length())
+                .mapToObj(at -> characters.substring(at, at + 1))
+                .collect(Collectors.joining());
+    }
+
+    @Test
+    void soDoGermanSpellings() throws IOException {
+        List<String> values = List.of("Mueller", "Müller", "Miller");
+        assertThat(found(index("lowercase german_normalization", values), values, clause("wildcard", "k", "*eller")))
+                .containsExactly("Mueller");
     }
 }

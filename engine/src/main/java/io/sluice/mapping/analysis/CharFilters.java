@@ -15,6 +15,7 @@ import org.apache.lucene.analysis.charfilter.NormalizeCharMap;
 /** Steps that change the text before it is split into tokens. */
 final class CharFilters {
     private static final Pattern ESCAPE = Pattern.compile("\\\\(u[0-9a-fA-F]{4}|.)");
+    private static final Pattern TWO_LETTERS = Pattern.compile("\\p{L}\\P{L}*+\\p{L}");
     private static final int MAX_RULE_LENGTH = 256;
     private static final int LONGEST_UNMETERED_MATCH = 8;
     /** For each tag that is never closed, Lucene looks to the end of the text, which it has read by then. */
@@ -38,7 +39,7 @@ final class CharFilters {
                 new Step(
                         PatternReplace.read(options, true, corrected)::inText,
                         PatternReplace.GROWTH,
-                        Set.of(Trait.METERED));
+                        Set.of(Trait.METERED, Trait.JOINS_LETTERS));
             default -> throw options.error("has the unsupported type [" + type + "]");
         };
     }
@@ -64,10 +65,13 @@ final class CharFilters {
             growth = Math.max(growth, (double) to.length() / from.length());
         }
         NormalizeCharMap rules = map.build();
+        Set<Trait> traits = new HashSet<>();
+        if (seen.stream().anyMatch(TWO_LETTERS.asPredicate())) traits.add(Trait.JOINS_LETTERS);
         if (seen.stream().allMatch(from -> from.length() <= LONGEST_UNMETERED_MATCH))
-            return new Step(reader -> new MappingCharFilter(rules, reader), growth, Set.of());
+            return new Step(reader -> new MappingCharFilter(rules, reader), growth, traits);
         UnaryOperator<Reader> metered = MeteredLookAhead.forRules(seen);
-        return new Step(reader -> new MappingCharFilter(rules, metered.apply(reader)), growth, Set.of(Trait.METERED));
+        traits.add(Trait.METERED);
+        return new Step(reader -> new MappingCharFilter(rules, metered.apply(reader)), growth, traits);
     }
 
     static String unescape(String text) {

@@ -17,7 +17,10 @@ public enum Edition {
     SINCE_0_4("0.4"),
     /** Every document lists the fields whose values made no Lucene field, so {@code exists} need not read its source. */
     SINCE_0_6("0.6"),
-    /** Synonym rules in the settings are read as those of a set are: past a byte order mark, and with their compounds whole. */
+    /**
+     * Synonym rules in the settings are read as those of a set are: past a byte order mark, and with their compounds whole. A keyword
+     * whose normalizer joins letters is also indexed with its {@link LettersApart}.
+     */
     SINCE_0_7("0.7");
 
     public static final Edition NEWEST = SINCE_0_7;

@@ -32,6 +32,15 @@ final class PatternText implements AutoCloseable {
 
     /** What the run becomes among any neighbours. The flags say whether more of the value may come before it, and after it. */
     List<String> formsOf(String run, boolean moreBefore, boolean moreAfter) {
+        return formsOf(run, moreBefore, moreAfter, readsNeighbours);
+    }
+
+    /** What it becomes beside the plainest neighbours that the filters leave. */
+    String firstFormOf(String run, boolean moreBefore, boolean moreAfter) {
+        return formsOf(run, moreBefore, moreAfter, false).getFirst();
+    }
+
+    private List<String> formsOf(String run, boolean moreBefore, boolean moreAfter, boolean all) {
         if (run.isEmpty()) return List.of(run);
         Set<String> forms = new LinkedHashSet<>();
         for (String before : moreBefore ? GUARDS : List.of("")) {
@@ -42,7 +51,7 @@ final class PatternText implements AutoCloseable {
                         || !guarded.regionMatches(true, 0, before, 0, before.length())
                         || !guarded.regionMatches(true, end, after, 0, after.length())) continue;
                 forms.add(guarded.substring(before.length(), end));
-                if (!readsNeighbours) return List.copyOf(forms);
+                if (!all) return List.copyOf(forms);
             }
         }
         return forms.isEmpty() ? List.of(analyzer.normalize(field, run).utf8ToString()) : List.copyOf(forms);

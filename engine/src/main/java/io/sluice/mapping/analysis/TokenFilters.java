@@ -146,7 +146,7 @@ final class TokenFilters {
                                 PatternReplace.read(
                                                 options, options.flag("all", true), edition.includes(Edition.SINCE_0_3))
                                         ::inTokens)
-                        .with(Trait.METERED);
+                        .with(Trait.METERED).with(Trait.JOINS_LETTERS);
             case "pattern_capture" ->
                 other(CaptureFilter.read(options)).with(Trait.METERED).with(Trait.MULTIPLIES);
             case "word_delimiter" ->
@@ -164,7 +164,8 @@ final class TokenFilters {
             default -> {
                 UnaryOperator<TokenStream> normalization = LanguageFilters.normalization(type);
                 if (normalization == null) throw options.error("has the unsupported type [" + type + "]");
-                yield normalizing(normalization).with(Trait.SHIFTS);
+                Filter filter = normalizing(normalization).with(Trait.SHIFTS);
+                yield type.matches("(german|scandinavian)_.*") ? filter.with(Trait.JOINS_LETTERS) : filter;
             }
         };
     }

@@ -40,6 +40,8 @@ public enum Trait {
     JOINS_WORDS,
     /** It replaces CJK characters by their pairs. */
     JOINS_CJK,
+    /** It may change two letters together otherwise than each by itself; see {@link LettersApart}. */
+    JOINS_LETTERS,
     /** A rule of its synonyms has CJK characters. */
     CJK_SYNONYMS,
     /** It joins synonyms to their neighbours, and to each other; see {@link SpelledForms}. */

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
+import io.sluice.mapping.analysis.Edition;
+import io.sluice.mapping.analysis.LettersApart;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.apache.lucene.analysis.Analyzer;
@@ -11,6 +13,7 @@ import org.apache.lucene.document.Field;
 import org.apache.lucene.document.KeywordField;
 import org.apache.lucene.document.SortedSetDocValuesField;
 import org.apache.lucene.document.StringField;
+import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.ConstantScoreQuery;
@@ -21,10 +24,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A string that is one term. */
 public final class MappedKeyword extends MappedTerms {
+    /**
+     * Where patterns also look. It has a term only for a value in which the normalizer has joined letters.
+     *
+     * @param field no mapping can have its name
+     */
+    public record Unjoined(String field, Analyzer normalizer) {}
+
     private final boolean hasDocValues;
     private final int ignoreAbove;
     private final boolean scored;
     private final @Nullable Analyzer normalizer;
+    private final @Nullable Unjoined unjoined;
 
     MappedKeyword(FieldSpec spec) {
         super(spec);
@@ -34,6 +45,10 @@ public final class MappedKeyword extends MappedTerms {
         scored = options.flag("use_similarity", false);
         String named = options.text("normalizer");
         normalizer = named == null ? null : spec.rules().analyzers().requireNormalizer(named, SluiceException::mapping);
+        Analyzer apart = normalizer != null && spec.rules().analyzers().edition().includes(Edition.SINCE_0_7)
+                ? LettersApart.of(normalizer, spec.name())
+                : null;
+        unjoined = apart == null ? null : new Unjoined(spec.name() + "..unjoined", apart);
         options.onlyDefault("index_options", "docs");
         options.onlyDefault("norms", "false");
         options.onlyDefault("split_queries_on_whitespace", "false");
@@ -64,6 +79,10 @@ public final class MappedKeyword extends MappedTerms {
         return normalizer;
     }
 
+    public @Nullable Unjoined unjoined() {
+        return unjoined;
+    }
+
     @Override
     public Query termQuery(String value, LongSupplier nowMillis) {
         requireSearchable();
@@ -86,6 +105,10 @@ public final class MappedKeyword extends MappedTerms {
         if (!hasDocValues) out.add(new StringField(name(), term, Field.Store.NO));
         else if (!indexed) out.add(new SortedSetDocValuesField(name(), term));
         else out.add(new KeywordField(name(), term, Field.Store.NO));
+        if (unjoined == null) return;
+        BytesRef apart = unjoined.normalizer().normalize(name(), text);
+        if (!apart.equals(term) && apart.length <= IndexWriter.MAX_TERM_LENGTH)
+            out.add(new StringField(unjoined.field(), apart, Field.Store.NO));
     }
 
     @Override

@@ -12,8 +12,12 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.AutomatonQuery;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.util.automaton.ByteRunAutomaton;
 import org.jspecify.annotations.Nullable;
 
 /** What all the parts of one query share: the schema, the clock, and the count of clauses so far. */
@@ -210,11 +214,23 @@ public final class QueryScope {
 
     /** Each pattern is limited, and so must be their sum: the time to build an automaton follows its size. */
     public Query charged(Query leaf) {
-        if (!(leaf instanceof AutomatonQuery pattern)) return leaf;
+        if (leaf instanceof AutomatonQuery pattern) charge(pattern);
+        // A keyword's pattern may be matched against two fields.
+        else if (leaf instanceof ConstantScoreQuery constant && constant.getQuery() instanceof BooleanQuery both) {
+            both.visit(new QueryVisitor() {
+                @Override
+                public void consumeTermsMatching(Query part, String field, Supplier<ByteRunAutomaton> automaton) {
+                    if (part instanceof AutomatonQuery pattern) charge(pattern);
+                }
+            });
+        }
+        return leaf;
+    }
+
+    private void charge(AutomatonQuery pattern) {
         automatonBytes += pattern.ramBytesUsed();
         RequestWork.claim(pattern.ramBytesUsed());
         if (automatonBytes > Automatons.MAX_BYTES)
             throw failure("its patterns are too complex together. Use fewer, or name fewer fields");
-        return leaf;
     }
 }

@@ -1,6 +1,5 @@
 package io.sluice.query.pattern;
 
-import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.mapping.analysis.WildcardNormalizer;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedIndexName;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
@@ -22,6 +20,7 @@ import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.FuzzyQuery;
+import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
@@ -53,13 +52,17 @@ public final class Patterns {
     public static Query prefix(MappedField field, String prefix, @Nullable Analyzer analyzer) {
         if (field instanceof MappedIndexName index) return index.matching(List.of(prefix + "*"));
         MappedTerms terms = terms(field, "prefix");
-        List<String> patterns = normalized(terms, escape(prefix) + "*", analyzer);
-        if (patterns.size() > 1) return anyOf(patterns, false, terms);
+        return PatternTarget.search(terms, analyzer, target -> startingWith(prefix, terms, target));
+    }
+
+    private static Query startingWith(String prefix, MappedTerms field, PatternTarget target) {
+        List<String> patterns = normalized(target, escape(prefix) + "*");
+        if (patterns.size() > 1) return anyOf(patterns, false, target);
         String start = patterns.getFirst().substring(0, patterns.getFirst().length() - 1);
-        Term term = limited(new Term(field.name(), ESCAPED.matcher(start).replaceAll("$1")));
+        Term term = limited(new Term(target.field(), ESCAPED.matcher(start).replaceAll("$1")));
         Term indexed = field instanceof MappedText words && words.indexed() ? words.prefixTerm(term.text()) : null;
         if (indexed != null) return new ConstantScoreQuery(new TermQuery(indexed));
-        return new PrefixQuery(term, terms.rewriteMethod()) {
+        return new PrefixQuery(term, target.method()) {
             @Override
             protected TermsEnum getTermsEnum(Terms all, AttributeSource attributes) throws IOException {
                 return RequestWork.checkingIn(super.getTermsEnum(all, attributes));
@@ -74,44 +77,36 @@ public final class Patterns {
         Term indexed = words.prefixTerm(prefix);
         if (indexed == null || !prefix.contains(" ")) return ofWords;
         Term pattern = new Term(indexed.field(), escape(prefix));
-        return matching(pattern, automatonOf(pattern, true), words);
+        return matching(pattern, automatonOf(pattern, true), words.rewriteMethod());
     }
 
     /** The analyzer is as for a prefix. */
     public static Query wildcard(MappedField field, String pattern, @Nullable Analyzer analyzer, boolean ignoreCase) {
         if (field instanceof MappedIndexName index)
             return index.matching(List.of(ignoreCase ? pattern.toLowerCase(Locale.ROOT) : pattern));
-        MappedTerms terms = terms(field, "wildcard");
-        return anyOf(normalized(terms, pattern, analyzer), ignoreCase, terms);
+        return PatternTarget.search(
+                terms(field, "wildcard"), analyzer, target -> anyOf(normalized(target, pattern), ignoreCase, target));
     }
 
-    private static List<String> normalized(MappedTerms field, String pattern, @Nullable Analyzer analyzer) {
+    private static List<String> normalized(PatternTarget target, String pattern) {
         if (pattern.length() > MAX_LENGTH_AS_WRITTEN) throw tooLong();
         List<String> patterns = List.of(pattern);
-        for (Analyzer each : normalizers(field, analyzer))
+        for (Analyzer each : target.normalizers())
             patterns = patterns.stream()
-                    .flatMap(one -> WildcardNormalizer.normalize(each, field.name(), one).stream())
+                    .flatMap(one -> WildcardNormalizer.normalize(each, target.field(), one).stream())
                     .distinct()
                     .toList();
         return patterns;
     }
 
-    /** A keyword's normalizer is its search analyzer too. It applies once, since a second pass may change the text again. */
-    static List<Analyzer> normalizers(MappedTerms field, @Nullable Analyzer analyzer) {
-        return Stream.concat(Stream.ofNullable(analyzer), Stream.ofNullable(field.normalizer()))
-                .filter(each -> !each.equals(Analyzers.KEYWORD))
-                .distinct()
-                .toList();
-    }
-
-    private static Query anyOf(List<String> patterns, boolean ignoreCase, MappedTerms field) {
+    private static Query anyOf(List<String> patterns, boolean ignoreCase, PatternTarget target) {
         List<Automaton> each = patterns.stream()
-                .map(pattern -> automatonOf(limited(new Term(field.name(), pattern)), ignoreCase))
+                .map(pattern -> automatonOf(limited(new Term(target.field(), pattern)), ignoreCase))
                 .toList();
         return matching(
-                new Term(field.name(), String.join("|", patterns)),
+                new Term(target.field(), String.join("|", patterns)),
                 each.size() == 1 ? each.getFirst() : Operations.determinize(Operations.union(each), WORK_LIMIT),
-                field);
+                target.method());
     }
 
     private static Automaton automatonOf(Term pattern, boolean ignoreCase) {
@@ -137,8 +132,8 @@ public final class Patterns {
         return Operations.determinize(Operations.concatenate(parts), WORK_LIMIT);
     }
 
-    private static Query matching(Term pattern, Automaton automaton, MappedTerms terms) {
-        return new AutomatonQuery(pattern, automaton, false, terms.rewriteMethod()) {
+    private static Query matching(Term pattern, Automaton automaton, MultiTermQuery.RewriteMethod method) {
+        return new AutomatonQuery(pattern, automaton, false, method) {
             @Override
             protected TermsEnum getTermsEnum(Terms all, AttributeSource attributes) throws IOException {
                 return RequestWork.checkingIn(super.getTermsEnum(all, attributes));

@@ -46,18 +46,22 @@ public final class Regexps {
             int workLimit) {
         MappedTerms terms = Patterns.terms(field, "regexp");
         requireShort(pattern);
+        return PatternTarget.search(terms, analyzer, target -> compile(target, pattern, syntax, ignoreCase, workLimit));
+    }
+
+    private static Query compile(PatternTarget target, String pattern, int syntax, boolean ignoreCase, int workLimit) {
         String normalized = pattern;
-        for (Analyzer each : Patterns.normalizers(terms, analyzer))
-            normalized = RegexpNormalizer.normalize(each, field.name(), normalized);
+        for (Analyzer each : target.normalizers())
+            normalized = RegexpNormalizer.normalize(each, target.field(), normalized);
         int matching = ignoreCase ? RegExp.CASE_INSENSITIVE : 0;
         parse(normalized, syntax);
         return new RegexpQuery(
-                new Term(field.name(), normalized),
+                new Term(target.field(), normalized),
                 syntax,
                 matching,
                 RegexpQuery.DEFAULT_PROVIDER,
                 Math.min(workLimit, Operations.DEFAULT_DETERMINIZE_WORK_LIMIT),
-                terms.rewriteMethod()) {
+                target.method()) {
             @Override
             protected TermsEnum getTermsEnum(Terms all, AttributeSource attributes) throws IOException {
                 return RequestWork.checkingIn(super.getTermsEnum(all, attributes));
