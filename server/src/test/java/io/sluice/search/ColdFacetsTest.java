@@ -35,6 +35,11 @@ final class ColdFacetsTest {
     /** The prices of the documents with each tag. Those without any count for {@link #MISSING}. */
     private static final Map<String, LongSummaryStatistics> PRICES = new HashMap<>();
 
+    private static final int CLASSES = 10;
+
+    /** The same, by the last digit of the price. */
+    private static final Map<Integer, Map<String, LongSummaryStatistics>> PRICES_BY_CLASS = new HashMap<>();
+
     private static SearchRig rig;
 
     @BeforeAll
@@ -49,8 +54,10 @@ final class ColdFacetsTest {
             // The common ones begin late, when buckets are no longer made.
             for (int i = 0; i < 100 && id % 100 != 99; i++)
                 tags.add("t" + random.nextInt(i < 2 && id > DOCUMENTS / 2 ? 300 : 400_000));
-            for (String tag : tags.isEmpty() ? Set.of(MISSING) : tags)
-                PRICES.computeIfAbsent(tag, _ -> new LongSummaryStatistics()).accept(id);
+            for (String tag : tags.isEmpty() ? Set.of(MISSING) : tags) {
+                for (var prices : List.of(PRICES, PRICES_BY_CLASS.computeIfAbsent(id % CLASSES, _ -> new HashMap<>())))
+                    prices.computeIfAbsent(tag, _ -> new LongSummaryStatistics()).accept(id);
+            }
             String listed = tags.isEmpty() ? "" : '"' + String.join("\",\"", tags) + '"';
             shards.get(id % shards.size()).put("" + id, "{\"price\": " + id + ", \"tags\": [" + listed + "]}");
             if (id % 1_000 < 999) continue;
@@ -102,6 +109,34 @@ final class ColdFacetsTest {
                             .findValues("used")
                             .toString())
                     .contains("cache.counts"));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"*, false", "*, true", "cache.results, true"})
+    void soAreThoseOfEachBucketOfAnotherAggregation(String disabled, boolean withSums) {
+        String body = """
+                {'size': 0, 'disabled_techniques': '%s', 'aggs': {'classes': {
+                  'terms': {'script': 'doc.price.value %% 10'}, 'aggs': {'top': {%s
+                  'terms': {'field': 'tags', 'size': 5, 'missing': '%s'}}}}}}""".formatted(disabled, withSums ? "'aggs': {'sum': {'sum': {'field': 'price'}}}," : "", MISSING);
+        JsonNode answer = rig.node("p").search("index=items,other&preference=_only_local", body);
+        assertThat(answer.at("/aggregations/classes/buckets")).as("%.300s", answer).hasSize(CLASSES);
+        for (JsonNode outer : answer.at("/aggregations/classes/buckets")) {
+            Map<String, LongSummaryStatistics> prices =
+                    PRICES_BY_CLASS.get((int) outer.path("key").asDouble());
+            List<String> top = prices.keySet().stream()
+                    .sorted(Comparator.comparingLong(
+                                    (String tag) -> -prices.get(tag).getCount())
+                            .thenComparing(Comparator.naturalOrder()))
+                    .limit(5)
+                    .toList();
+            assertThat(outer.at("/top/buckets"))
+                    .map(bucket -> bucket.path("key").asText() + " " + bucket.path("doc_count") + " "
+                            + bucket.at("/sum/value").asLong())
+                    .isEqualTo(top.stream()
+                            .map(tag -> tag + " " + prices.get(tag).getCount() + " "
+                                    + (withSums ? prices.get(tag).getSum() : 0))
+                            .toList());
         }
     }
 

@@ -3,6 +3,7 @@ package io.sluice.search.aggregation;
 import io.sluice.search.aggregation.Aggregation.Reader;
 import io.sluice.search.aggregation.Aggregation.Tally;
 import io.sluice.search.column.MatchBatch;
+import io.sluice.search.column.Thresholds;
 import java.io.IOException;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /** Finds a keyword's bucket by its ordinal in the segment, once enough matches have come to pay for the table. */
 final class ByOrdinal implements Reader {
     private static final int ORDINALS_PER_MATCH = 32;
+
+    /** Inside another aggregation there may be thousands of tallies, and each that does without buckets opens the file again. */
+    private static final int LEAST_BUCKETS = 32;
 
     private final KeywordColumn.Ordinals ordinals;
     private final Predicate<Object> wanted;
@@ -25,10 +29,8 @@ final class ByOrdinal implements Reader {
     /** Null if every term needs a bucket, as when its sub-aggregations decide the order. */
     private final @Nullable Supplier<FileCounts> counter;
 
-    /** It takes over the documents of one tally, once the search has many buckets. */
-    private @Nullable FileCounts counts;
-
-    private @Nullable Tally countsOwner;
+    /** Stands for this reader in each tally whose documents a {@link FileCounts} has taken over. Null until there is one. */
+    private @Nullable Object mark;
 
     ByOrdinal(
             KeywordColumn.Ordinals ordinals,
@@ -46,7 +48,8 @@ final class ByOrdinal implements Reader {
     @Override
     @SuppressWarnings("ReferenceEquality")
     public void collect(int doc, Tally tally) throws IOException {
-        if (counts != null && tally == countsOwner) {
+        FileCounts counts = mark == null ? null : ((TermBuckets) tally).countsOf(mark);
+        if (counts != null) {
             counts.count(doc, ordinals);
             return;
         }
@@ -77,10 +80,10 @@ final class ByOrdinal implements Reader {
 
     private void onNewBucket(Tally tally) {
         TermBuckets buckets = (TermBuckets) tally;
-        if (counter == null || counts != null || !buckets.workspace.isCrowded()) return;
-        counts = counter.get();
-        countsOwner = tally;
-        buckets.addFrom(counts);
+        if (counter == null || buckets.buckets.size() < Thresholds.size(LEAST_BUCKETS, 2)) return;
+        if (!buckets.workspace.isCrowded()) return;
+        if (mark == null) mark = new Object();
+        if (buckets.countsOf(mark) == null) buckets.addFrom(counter.get(), mark);
     }
 
     /** A loop of its own, in which the compiler can inline the call. */

@@ -10,8 +10,7 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
 import org.apache.lucene.internal.hppc.IntObjectHashMap;
 import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.util.BitSetIterator;
-import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.DocIdSetBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class FileCounts implements SortedCounts, Postponed {
     private static final int STEPS_BETWEEN_CHECKS = 4_096;
     private static final int BYTES_PER_HASHED = 24;
+    private static final int OWN_BYTES = 512;
+
+    /** From there on Lucene's builder takes a bit for each document. */
+    private static final int DOCS_FOR_ONE_LISTED = 128;
 
     private final KeywordColumn column;
     private final Predicate<Object> wanted;
@@ -33,7 +36,10 @@ final class FileCounts implements SortedCounts, Postponed {
     /** Null if there are none. They have yet to see the documents. */
     private final Aggregations.@Nullable Bound children;
 
-    private final FixedBitSet docs;
+    /** Each bucket of an outer aggregation has its own, so they are a list for as long as they are few. */
+    private final @Nullable DocIdSetBuilder docs;
+
+    private int noted;
 
     FileCounts(
             KeywordColumn column,
@@ -48,9 +54,8 @@ final class FileCounts implements SortedCounts, Postponed {
         this.segment = segment;
         this.terms = terms;
         this.scope = scope;
-        int noted = children == null ? 0 : segment.reader().maxDoc();
-        scope.workspace().holdBeside(noted / Byte.SIZE);
-        this.docs = new FixedBitSet(noted);
+        this.docs = children == null ? null : new DocIdSetBuilder(segment.reader().maxDoc());
+        scope.workspace().holdBeside(OWN_BYTES);
     }
 
     boolean hasChildren() {
@@ -58,11 +63,18 @@ final class FileCounts implements SortedCounts, Postponed {
     }
 
     void count(int doc, KeywordColumn.Ordinals ordinals) throws IOException {
-        if (children != null) docs.set(doc);
+        if (docs != null) note(doc, docs);
         for (int left = ordinals.advance(doc); left > 0; left--) {
             if (all.length > 0) all[ordinals.next()]++;
             else if (few.addTo(ordinals.next(), 1) == 1) onNewTerm();
         }
+    }
+
+    private void note(int doc, DocIdSetBuilder docs) {
+        int maxDoc = segment.reader().maxDoc();
+        int mostListed = maxDoc / DOCS_FOR_ONE_LISTED;
+        if (noted <= mostListed) scope.workspace().holdBeside(noted++ < mostListed ? Integer.BYTES : maxDoc / Byte.SIZE);
+        docs.grow(1).add(doc);
     }
 
     private void onNewTerm() {
@@ -117,7 +129,7 @@ final class FileCounts implements SortedCounts, Postponed {
 
     @Override
     public void replay(List<Map.Entry<Object, TallyBucket>> kept) throws IOException {
-        if (children == null) return;
+        if (children == null || docs == null) return;
         KeywordColumn.Ordinals ordinals = column.open(segment);
         IntObjectHashMap<TallyBucket> byOrdinal = new IntObjectHashMap<>();
         for (Map.Entry<Object, TallyBucket> entry : kept) {
@@ -127,7 +139,7 @@ final class FileCounts implements SortedCounts, Postponed {
             if (term.equals(column.missing())) byOrdinal.put(terms - 1, entry.getValue());
         }
         Aggregations.Filler filler = children.open(segment);
-        DocIdSetIterator each = new BitSetIterator(docs, 0);
+        DocIdSetIterator each = docs.build().iterator();
         for (int seen = 0; each.nextDoc() != DocIdSetIterator.NO_MORE_DOCS; seen++) {
             if (seen % STEPS_BETWEEN_CHECKS == 0) RequestWork.checkIn();
             for (int left = ordinals.advance(each.docID()); left > 0; left--) {

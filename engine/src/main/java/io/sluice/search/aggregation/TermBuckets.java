@@ -43,6 +43,9 @@ class TermBuckets {
     /** It is one of those. */
     private @Nullable TextCounts byText;
 
+    private @Nullable Object latestReader;
+    private @Nullable FileCounts ofLatestReader;
+
     private @Nullable Ids ids;
     private @Nullable Restored restored;
 
@@ -80,7 +83,15 @@ class TermBuckets {
         return ids.counts();
     }
 
-    final void addFrom(FileCounts counts) {
+    /** What counts the further documents of that reader, if they get no buckets. */
+    @SuppressWarnings("ReferenceEquality")
+    final @Nullable FileCounts countsOf(Object reader) {
+        return reader == latestReader ? ofLatestReader : null;
+    }
+
+    final void addFrom(FileCounts counts, Object reader) {
+        latestReader = reader;
+        ofLatestReader = counts;
         bucketless.add(counts);
         if (counts.hasChildren()) postponed.add(counts);
     }
