@@ -52,7 +52,7 @@ With `ph` replaced by `f`, `p?one` does not find "phone". That was listed as a w
 | Try each character that a wildcard could stand for | Then `p*` must find "fish", since the index cannot tell it from "phish" |
 | Also match the value as written, by the source or a second field | "phone" and "fone" are one term to `term`, sorts and facets, and would differ here. It needs a third meaning for `P?one` under `lowercase`. And it adds hits to a deletion by query that OpenSearch spares |
 
-So it is no fault: a pattern describes the term. We asked OpenSearch 3.5, with a `mapping` character filter. It does not find "phone" by `p?one`, `*hone`, the expression `p.one` or the prefix `p`, and finds it by `ph?ne`, `?one` and `f*`. `NormalizedPatternsTest` holds Sluice to those seven answers, and the manual states the rule.
+So it is no fault: a pattern describes the term. We asked OpenSearch 3.5, with a `mapping` character filter. It does not find "phone" by `p?one`, `*hone`, the expression `p.one` or the prefix `p`, and finds it by `ph?ne`, `?one` and `f*`. `NormalizedPatternsTest` holds Sluice to those seven answers, and the manual states the rule. A [second term](bugs/pattern-splits-joined-letters.md) has since mended it.
 
 ## Synonyms moved a document's words together
 
@@ -71,5 +71,5 @@ Our first version also judged fields with `unique`, and three of `WordRulesTest`
 
 ## What is left
 
-- A phrase with `slop` still goes by positions, since Lucene's slop lets words change places and the check by source does not.
+- A phrase with `slop` still went by positions, until the check by source [learned Lucene's slop](bugs/sloppy-phrase-moved-words.md).
 - The time of the other readings was not measured. A text without synonyms or split words does not reach them.

@@ -8,6 +8,6 @@
 
 **What the generated test added.** A histogram of a boolean showed boolean keys, and its next page was refused. Reading the code also showed that a long beyond 2⁵³ beside a double was rounded in `after_key`.
 
-**Cost.** An `ip` in `after` is compared as it is written, so a hand-written one must be in its shortest form.
+**Cost.** An `ip` in `after` is compared as it is written, so a hand-written one had to be in its shortest form, until [that was fixed](composite-ordered-addresses-as-text.md).
 
 **Test.** `CompositeKeysTest` pages by one bucket through every pair of ten numeric types, and through a keyword beside an `ip`. All three of its cases failed before.

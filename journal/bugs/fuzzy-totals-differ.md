@@ -14,7 +14,7 @@ The code that expands fuzzy words had just been rewritten, so we suspected it.
 | All 447, after both engines had merged their deleted documents away | 0 |
 
 **Cause.** A fuzzy word stands for a shard's 50 nearest terms. A term that only replaced documents had stays in its segment until a merge, and pushes out the 50th. Each engine merges at its own times.
-Neither answer is wrong, and [the manual](../../docs/reference/edge-cases.md) already said so. The check was wrong.
+Neither answer is wrong, and [the manual](../../docs/reference/edge-cases.md) already said so. The check was wrong. Sluice has since [stopped counting such terms](deleted-terms-use-up-expansions.md), so only OpenSearch's answer still depends on its merges.
 
 **Change.** After updates, the heavy mix counts such answers apart, and fails if they are over two and 1% of the kind. It excuses any difference in those, of whatever size. Before updates it still allows none.
 `TechniquesTest` compares these searches exactly with plain Lucene on the same segments, amid updates.

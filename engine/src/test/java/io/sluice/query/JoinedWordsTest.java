@@ -29,8 +29,20 @@ class JoinedWordsTest {
             List.of("tv", "television set"), List.of("ny", "big apple", "new york city"), List.of("sofa", "couch"));
 
     private static final List<String> ITEMS = List.of(
-            "tv", "television set", "ny", "big apple", "sofa", "couch", "york", "oak", "stand", "oak", "stand", "the",
-            "the", "the");
+            "tv",
+            "television set",
+            "ny",
+            "big apple",
+            "sofa",
+            "couch",
+            "york",
+            "oak",
+            "stand",
+            "oak",
+            "stand",
+            "the",
+            "the",
+            "the");
 
     private static MemoryIndex index(String indexing, String searching, int gap, List<List<String>> titles) {
         ObjectNode analysis = json("""
@@ -174,7 +186,8 @@ class JoinedWordsTest {
     @Test
     void aHugeSlopOverLongValuesIsAnswered() throws IOException {
         String filler = "ny the sofa tv ".repeat(500);
-        MemoryIndex index = index("stop same", "stop same", 10_000, List.of(List.of("oak " + filler, filler + "stand")));
+        MemoryIndex index =
+                index("stop same", "stop same", 10_000, List.of(List.of("oak " + filler, filler + "stand")));
         assertThat(index.search(phrase("stand tv ny oak", 1_000_000))).containsOnlyKeys("d0");
         assertThat(index.search(phrase("stand tv ny oak", 14_000))).isEmpty();
     }

@@ -110,7 +110,8 @@ final class RequiredWords {
                     .toList();
         }
         return texts.stream()
-                .noneMatch(text -> values.stream().anyMatch(value -> SloppyPhrases.has(parts(value), parts(text), slop)));
+                .noneMatch(
+                        text -> values.stream().anyMatch(value -> SloppyPhrases.has(parts(value), parts(text), slop)));
     }
 
     private static List<String> parts(String text) {

@@ -192,7 +192,9 @@ final class WordRules {
     List<String> breaches(Kind kind, Set<String> reference) throws IOException {
         Set<String> found = index.search(kind.query()).keySet();
         boolean isPhrase = kind.query().toString().matches(".*(phrase(_prefix)?\"|\\\\\").*");
-        int slop = kind.query().toString().contains("\"~1") ? 1 : kind.query().findPath("slop").asInt();
+        int slop = kind.query().toString().contains("\"~1")
+                ? 1
+                : kind.query().findPath("slop").asInt();
         List<String> breaches = new ArrayList<>();
         for (int n = 0; n < shop.products.size(); n++) {
             JsonNode product = shop.products.get(n);

@@ -56,7 +56,8 @@ final class ColdFacetsTest {
                 tags.add("t" + random.nextInt(i < 2 && id > DOCUMENTS / 2 ? 300 : 400_000));
             for (String tag : tags.isEmpty() ? Set.of(MISSING) : tags) {
                 for (var prices : List.of(PRICES, PRICES_BY_CLASS.computeIfAbsent(id % CLASSES, _ -> new HashMap<>())))
-                    prices.computeIfAbsent(tag, _ -> new LongSummaryStatistics()).accept(id);
+                    prices.computeIfAbsent(tag, _ -> new LongSummaryStatistics())
+                            .accept(id);
             }
             String listed = tags.isEmpty() ? "" : '"' + String.join("\",\"", tags) + '"';
             shards.get(id % shards.size()).put("" + id, "{\"price\": " + id + ", \"tags\": [" + listed + "]}");
@@ -120,7 +121,9 @@ final class ColdFacetsTest {
                   'terms': {'script': 'doc.price.value %% 10'}, 'aggs': {'top': {%s
                   'terms': {'field': 'tags', 'size': 5, 'missing': '%s'}}}}}}""".formatted(disabled, withSums ? "'aggs': {'sum': {'sum': {'field': 'price'}}}," : "", MISSING);
         JsonNode answer = rig.node("p").search("index=items,other&preference=_only_local", body);
-        assertThat(answer.at("/aggregations/classes/buckets")).as("%.300s", answer).hasSize(CLASSES);
+        assertThat(answer.at("/aggregations/classes/buckets"))
+                .as("%.300s", answer)
+                .hasSize(CLASSES);
         for (JsonNode outer : answer.at("/aggregations/classes/buckets")) {
             Map<String, LongSummaryStatistics> prices =
                     PRICES_BY_CLASS.get((int) outer.path("key").asDouble());

@@ -154,8 +154,9 @@ class CompositeKeysTest {
             assertThat(keysOf(checkPages(indices, clause("terms", "field", "f", "order", "desc"))))
                     .isEqualTo(rising.reversed());
             Map.of("0:0:0:0:0:0:0:2", 2, "::ffff:9.0.0.1", 3, "9.255.0.0", 3, "100.0.0.0", 4)
-                    .forEach((after, seen) -> assertThat(keysOf(page(indices, clause("terms", "field", "f"), 9, object("f", after))
-                                    .at("/aggregations/c/buckets")))
+                    .forEach((after, seen) -> assertThat(
+                                    keysOf(page(indices, clause("terms", "field", "f"), 9, object("f", after))
+                                            .at("/aggregations/c/buckets")))
                             .as(after)
                             .isEqualTo(rising.subList(seen, 4)));
         }

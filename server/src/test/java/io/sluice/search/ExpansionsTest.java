@@ -42,23 +42,30 @@ final class ExpansionsTest {
             for (int round = 0; round < 6; round++) {
                 for (int n = 0; n < (round == 0 ? DOCUMENTS : DOCUMENTS / 10); n++) {
                     String id = "" + (round == 0 ? n : random.nextInt(DOCUMENTS));
-                    wordsById.put(id, word());
+                    if (round % 2 == 1) {
+                        if (wordsById.remove(id) != null) rig.shards.getFirst().delete(id);
+                        continue;
+                    }
+                    wordsById.put(id, word(random));
                     rig.shards.getFirst().put(id, "{\"title\": \"tv " + wordsById.get(id) + "\"}");
                 }
                 rig.publish();
-                for (int search = 0; search < 25; search++) check(rig, techniques);
+                // The same searches come again, so that caches may answer them.
+                for (int search = 0; search < 30; search++)
+                    check(rig, techniques, new Random(31L * (search % 15) << 20));
             }
         }
     }
 
-    private void check(SearchRig rig, String techniques) {
-        String word = word();
+    private void check(SearchRig rig, String techniques, Random dice) {
+        String word = word(dice);
         String start = word.substring(0, 2);
-        int most = 1 + random.nextInt(4);
+        int most = 1 + dice.nextInt(4);
         List<String> near =
                 idsOf(other -> differences(word, other) <= 1, Comparator.comparing(other -> !other.equals(word)), most);
         List<String> finished = idsOf(other -> other.startsWith(start), (_, _) -> 0, most);
-        String phrase = "{'match_phrase_prefix': {'title': {'query': 'tv %s', 'max_expansions': %d, 'analyzer': '%s'}}}";
+        String phrase =
+                "{'match_phrase_prefix': {'title': {'query': 'tv %s', 'max_expansions': %d, 'analyzer': '%s'}}}";
         Map.of(
                         "{'fuzzy': {'title': {'value': '%s', 'fuzziness': 1, 'transpositions': false, 'max_expansions': %d}}}"
                                 .formatted(word, most),
@@ -67,8 +74,8 @@ final class ExpansionsTest {
                         finished,
                         phrase.formatted(start, most, "same"),
                         finished)
-                .forEach((query, expected) -> assertThat(
-                                ids(rig.node("client").search("", "{'size': 200, 'query': " + query + techniques + "}")))
+                .forEach((query, expected) -> assertThat(ids(
+                                rig.node("client").search("", "{'size': 200, 'query': " + query + techniques + "}")))
                         .as(query)
                         .containsExactlyInAnyOrderElementsOf(expected));
     }
@@ -86,8 +93,8 @@ final class ExpansionsTest {
                 .toList();
     }
 
-    private String word() {
-        return random.ints(4, 'a', 'e').mapToObj(Character::toString).collect(Collectors.joining());
+    private static String word(Random dice) {
+        return dice.ints(4, 'a', 'e').mapToObj(Character::toString).collect(Collectors.joining());
     }
 
     private static long differences(String one, String other) {

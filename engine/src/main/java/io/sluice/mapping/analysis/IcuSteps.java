@@ -85,7 +85,8 @@ final class IcuSteps {
             var _ = new ICUTransformFilter(new KeywordTokenizer(), transform);
             return shifting(in -> new ICUTransformFilter(
                             MarkRuns.limitedIn(in), new TimedTransform(transform, MeteredTokens.timeCheckOf(in))))
-                    .with(Trait.TRANSLITERATES).with(Trait.JOINS_LETTERS);
+                    .with(Trait.TRANSLITERATES)
+                    .with(Trait.JOINS_LETTERS);
         } catch (IllegalArgumentException e) {
             throw options.error("has an invalid [id]: " + e.getMessage());
         }

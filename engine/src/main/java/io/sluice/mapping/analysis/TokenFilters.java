@@ -146,7 +146,8 @@ final class TokenFilters {
                                 PatternReplace.read(
                                                 options, options.flag("all", true), edition.includes(Edition.SINCE_0_3))
                                         ::inTokens)
-                        .with(Trait.METERED).with(Trait.JOINS_LETTERS);
+                        .with(Trait.METERED)
+                        .with(Trait.JOINS_LETTERS);
             case "pattern_capture" ->
                 other(CaptureFilter.read(options)).with(Trait.METERED).with(Trait.MULTIPLIES);
             case "word_delimiter" ->

@@ -45,9 +45,10 @@ public final class MappedKeyword extends MappedTerms {
         scored = options.flag("use_similarity", false);
         String named = options.text("normalizer");
         normalizer = named == null ? null : spec.rules().analyzers().requireNormalizer(named, SluiceException::mapping);
-        Analyzer apart = normalizer != null && spec.rules().analyzers().edition().includes(Edition.SINCE_0_7)
-                ? LettersApart.of(normalizer, spec.name())
-                : null;
+        Analyzer apart =
+                normalizer != null && spec.rules().analyzers().edition().includes(Edition.SINCE_0_7)
+                        ? LettersApart.of(normalizer, spec.name())
+                        : null;
         unjoined = apart == null ? null : new Unjoined(spec.name() + "..unjoined", apart);
         options.onlyDefault("index_options", "docs");
         options.onlyDefault("norms", "false");

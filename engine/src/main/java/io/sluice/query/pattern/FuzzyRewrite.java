@@ -43,8 +43,9 @@ final class FuzzyRewrite extends MultiTermQuery.RewriteMethod {
                 : null;
         expanded = near != null
                 ? blended(near)
-                : distinct(LiveTerms.expand(word, FuzzyQuery.defaultRewriteMethod(maxExpansions), maxExpansions, searcher)
-                        .rewrite(searcher));
+                : distinct(
+                        LiveTerms.expand(word, FuzzyQuery.defaultRewriteMethod(maxExpansions), maxExpansions, searcher)
+                                .rewrite(searcher));
         // Only a text with very many fuzzy words gets this far.
         if (known.size() >= IndexSearcher.getMaxClauseCount()) {
             int found = expanded instanceof Spellings any ? any.terms().size() : 1;

@@ -26,7 +26,8 @@ record PatternTarget(String field, List<Analyzer> normalizers, MultiTermQuery.Re
      * @param analyzer a query string's, which normalizes the pattern before the field's own normalizer does
      */
     static Query search(MappedTerms field, @Nullable Analyzer analyzer, Function<PatternTarget, Query> pattern) {
-        // A keyword's normalizer is its search analyzer too. It applies once, since a second pass may change the text again.
+        // A keyword's normalizer is its search analyzer too. It applies once, since a second pass may change the text
+        // again.
         List<Analyzer> normalizers = Stream.concat(Stream.ofNullable(analyzer), Stream.ofNullable(field.normalizer()))
                 .filter(each -> !each.equals(Analyzers.KEYWORD))
                 .distinct()
@@ -35,11 +36,11 @@ record PatternTarget(String field, List<Analyzer> normalizers, MultiTermQuery.Re
         MappedKeyword.Unjoined unjoined = field instanceof MappedKeyword keyword ? keyword.unjoined() : null;
         if (unjoined == null) return ofTerms;
         Query ofValues = pattern.apply(new PatternTarget(
-                    unjoined.field(),
-                    normalizers.stream()
-                            .map(each -> each.equals(field.normalizer()) ? unjoined.normalizer() : each)
-                            .toList(),
-                    MultiTermQuery.CONSTANT_SCORE_BLENDED_REWRITE));
+                unjoined.field(),
+                normalizers.stream()
+                        .map(each -> each.equals(field.normalizer()) ? unjoined.normalizer() : each)
+                        .toList(),
+                MultiTermQuery.CONSTANT_SCORE_BLENDED_REWRITE));
         return new ConstantScoreQuery(Queries.any(List.of(ofTerms, new FurtherReading(ofValues))));
     }
 }

@@ -63,7 +63,8 @@ final class LoosePhrase {
             int before = byShape.size();
             byShape.merge(walk.later(walk.slack()), walk, (one, other) -> one.slack() < other.slack() ? other : one);
             if (byShape.size() == before) return;
-            long more = BYTES_FOR_A_WALK + (long) BYTES_FOR_A_DEBT * walk.debts().size();
+            long more =
+                    BYTES_FOR_A_WALK + (long) BYTES_FOR_A_DEBT * walk.debts().size();
             bytes += more;
             heldBytes += more;
             if (heldBytes > meteredBytes) meter.addBytes(heldBytes - meteredBytes);

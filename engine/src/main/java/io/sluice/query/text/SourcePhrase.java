@@ -30,8 +30,8 @@ record SourcePhrase(
     boolean isIn(JsonNode source, AnalysisMeter meter) {
         Analyzer untangled = Objects.requireNonNull(Untangled.of(field.analyzer()));
         List<DocumentGraph> values = new ArrayList<>();
-        for (JsonNode value : SourcePaths.valuesAndNulls(source, schema.sourcePaths(field))
-                .toList()) {
+        for (JsonNode value :
+                SourcePaths.valuesAndNulls(source, schema.sourcePaths(field)).toList()) {
             String text = field.indexedText(value);
             if (text == null) continue;
             values.add(new DocumentGraph(untangled, text, wholeSynonyms, meter));

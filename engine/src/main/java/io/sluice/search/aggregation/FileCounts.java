@@ -54,7 +54,8 @@ final class FileCounts implements SortedCounts, Postponed {
         this.segment = segment;
         this.terms = terms;
         this.scope = scope;
-        this.docs = children == null ? null : new DocIdSetBuilder(segment.reader().maxDoc());
+        this.docs =
+                children == null ? null : new DocIdSetBuilder(segment.reader().maxDoc());
         scope.workspace().holdBeside(OWN_BYTES);
     }
 
@@ -73,7 +74,8 @@ final class FileCounts implements SortedCounts, Postponed {
     private void note(int doc, DocIdSetBuilder docs) {
         int maxDoc = segment.reader().maxDoc();
         int mostListed = maxDoc / DOCS_FOR_ONE_LISTED;
-        if (noted <= mostListed) scope.workspace().holdBeside(noted++ < mostListed ? Integer.BYTES : maxDoc / Byte.SIZE);
+        if (noted <= mostListed)
+            scope.workspace().holdBeside(noted++ < mostListed ? Integer.BYTES : maxDoc / Byte.SIZE);
         docs.grow(1).add(doc);
     }
 

@@ -106,7 +106,8 @@ final class FuzzyTerms {
     private List<KnownTerms.Neighbour> nearest(int most, ShardTermStates termStates) throws IOException {
         List<Found> all = new ArrayList<>(found.values());
         boolean isFull = all.size() >= most;
-        if (isFull) all.sort(Comparator.<Found>comparingDouble(one -> -one.likeness).thenComparing(one -> one.text));
+        if (isFull)
+            all.sort(Comparator.<Found>comparingDouble(one -> -one.likeness).thenComparing(one -> one.text));
         List<KnownTerms.Neighbour> nearest = new ArrayList<>(Math.min(most, all.size()));
         for (Found one : all) {
             if (nearest.size() == most) break;

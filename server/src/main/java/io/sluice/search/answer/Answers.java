@@ -1,7 +1,7 @@
 package io.sluice.search.answer;
 
-import io.sluice.capacity.Cancellable;
 import io.sluice.binary.Formats;
+import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
