@@ -79,7 +79,7 @@ class JoinedWordsTest {
             """)
     void aPhraseFindsWhatTheModelDoes(String indexing, String searching) throws IOException {
         for (int seed = 0; seed < SEEDS; seed++) {
-            var random = new Random(31L * seed << 20);
+            var random = new Random((31L * seed) << 20);
             int gap = List.of(0, 1, 100).get(seed % 3);
             List<List<String>> titles = Stream.generate(() -> Stream.generate(() -> text(random, 1, 5))
                             .limit(1 + random.nextInt(2))

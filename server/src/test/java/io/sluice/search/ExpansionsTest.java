@@ -52,7 +52,7 @@ final class ExpansionsTest {
                 rig.publish();
                 // The same searches come again, so that caches may answer them.
                 for (int search = 0; search < 30; search++)
-                    check(rig, techniques, new Random(31L * (search % 15) << 20));
+                    check(rig, techniques, new Random((31L * (search % 15)) << 20));
             }
         }
     }
