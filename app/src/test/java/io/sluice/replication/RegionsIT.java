@@ -278,6 +278,25 @@ final class RegionsIT {
                 .isEqualTo(Map.of("changed", 3, "new", 3, "both", 2, "new-in-both", 2, "theirs", 2));
     }
 
+    @Test
+    void aSnapshotSavesTheRegionsOwnIndicesAndSaysThatItLacksAPausedFollower() {
+        followAndPause("saved-follower", 2, "1");
+        WEST.call("PUT", "/saved-own/_doc/1", "{}").ok();
+        String path = "/_snapshot/bucket/%s?wait_for_completion=true";
+
+        assertThat(WEST.call("PUT", path.formatted("both"), "{\"indices\": \"saved-*\"}").status()).isEqualTo(503);
+        WEST.call("PUT", path.formatted("named"), "{\"indices\": \"saved-follower,saved-own\"}");
+
+        assertThat(WEST.get("/_snapshot/bucket/named").body()).contains("FAILED");
+        JsonNode both = WEST.get("/_snapshot/bucket/both").ok().at("/snapshots/0");
+        assertThat(both.path("state").asText()).isEqualTo("PARTIAL");
+        assertThat(both.path("reason").asText()).contains("nothing of [saved-follower]", "it is paused");
+        assertThat(both.path("indices")).extracting(JsonNode::asText).containsExactly("saved-own");
+        WEST.call("DELETE", "/saved-own", "").ok();
+        WEST.call("POST", path.formatted("both/_restore"), "").ok();
+        WEST.get("/saved-own/_doc/1").ok();
+    }
+
     /** Each document has a price of 1, and the index has an alias that ends in {@code -all}. */
     private static void followAndPause(String index, int shards, String... ids) {
         EAST.call("PUT", "/" + index, """

@@ -94,7 +94,7 @@ public record Region(
      * @param hadFollowed whether every shard had a checkpoint of the leader that it took over from
      * @param names under which clients sent the old leader its writes. They are noted by a forced promotion, from feature level 4 on
      * @param origins likewise, until it is settled: the leader's checkpoint that each shard had, if all had one
-     * @param leaderWentBack whether the old leader, when it was fenced, had lost one of those
+     * @param leaderWentBack whether the old leader, when it was fenced, had lost one of those, or has lost its fence since
      */
     public record Promotion(
             @Tag(1) boolean forced,
@@ -128,7 +128,7 @@ public record Region(
 
         public Promotion asSettled(boolean wentBack) {
             return new Promotion(
-                    forced, completeAtMillis, lastSeqNos, true, snapshot, hadFollowed, names, List.of(), wentBack);
+                    forced, completeAtMillis, lastSeqNos, true, snapshot, hadFollowed, names, List.of(), wentBack || leaderWentBack);
         }
     }
 
@@ -375,6 +375,21 @@ public record Region(
 
     public Region leading(Promotion ended) {
         return new Region(Role.LEADING, era, peer, leaderVersion, false, "", ended, Ancestry.UNKNOWN, false, List.of());
+    }
+
+    /** For one that leads, and whose old leader has lost its fence. Nothing says any longer what else that has lost. */
+    public Region owingFenceAgain() {
+        Promotion was = Objects.requireNonNull(promotion);
+        return with(new Promotion(
+                was.forced,
+                was.completeAtMillis,
+                was.lastSeqNos,
+                false,
+                was.snapshot,
+                was.hadFollowed,
+                was.names,
+                List.of(),
+                true));
     }
 
     Region with(Promotion next) {

@@ -92,6 +92,16 @@ public record RetentionHolds(List<SnapshotEntry> snapshots, List<Job> jobs, List
                 loans);
     }
 
+    /** For a snapshot that has succeeded without some of its indices. */
+    public RetentionHolds leavingOut(String snapshotUuid, List<IndexMetadata> indices, String why) {
+        return new RetentionHolds(
+                snapshots.stream()
+                        .map(entry -> entry.uuid().equals(snapshotUuid) ? entry.without(indices, why) : entry)
+                        .toList(),
+                jobs,
+                loans);
+    }
+
     RetentionHolds withoutLoansTo(Predicate<String> gone) {
         return new RetentionHolds(snapshots, jobs, minus(loans, loan -> gone.test(loan.borrower())));
     }

@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param indices their names
  * @param metadata the user's own JSON object
- * @param failure why it failed, or empty
+ * @param failure why it failed, or why one that has succeeded lacks some of the chosen indices, or empty
  */
 public record SnapshotEntry(
         String name,
@@ -34,9 +34,35 @@ public record SnapshotEntry(
         if (!ShardId.isUuid(uuid)) throw new CorruptDataException("a snapshot's uuid is not safe in a key");
     }
 
-    /** Its shards succeed or fail together. */
+    /** Those that it holds succeed or fail together. */
     public int shardsIf(State wanted) {
         return state == wanted ? shards : 0;
+    }
+
+    /** Whether it has succeeded without some followers that could not be brought up to date. */
+    public boolean isPartial() {
+        return state == State.SUCCESS && !failure.isEmpty();
+    }
+
+    /** As OpenSearch names it. */
+    public String shownState() {
+        return isPartial() ? "PARTIAL" : state.name();
+    }
+
+    /** It no longer lists those indices, so that no node of any release takes it for a snapshot of them. */
+    SnapshotEntry without(List<IndexMetadata> leftOut, String why) {
+        List<String> names = leftOut.stream().map(IndexMetadata::name).toList();
+        return new SnapshotEntry(
+                name,
+                uuid,
+                indices.stream().filter(index -> !names.contains(index)).toList(),
+                shards - leftOut.stream().mapToInt(IndexMetadata::shards).sum(),
+                metadata,
+                startMillis,
+                endMillis,
+                state,
+                why,
+                hasGlobalState);
     }
 
     SnapshotEntry withMetadata(String next) {

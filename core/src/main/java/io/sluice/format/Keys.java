@@ -31,6 +31,9 @@ public final class Keys {
      */
     public static final String BACKUP_BEGUN = PROBES + "backup";
 
+    /** Another region writes it anew to have the indices that it follows refreshed. It lies here since every release removes that in time. */
+    public static final String REFRESH_CALL = PROBES + "refresh-wanted";
+
     /** Left by a node that has seen two writes win one race. */
     public static final String FAILED_RACE = RACE_MARKERS + "failed";
 

@@ -52,6 +52,9 @@ final class Importer implements Primary, ImportFolder.Listener {
     /** Well within the 10 s after which the caller asks again, and would miss the refusal. */
     private static final long OUTAGE_MILLIS = 5_000;
 
+    /** Above the usual age of a proof, and early enough for the refresh to arrive before searches are refused. */
+    private static final long CALL_FROM_AGE_MILLIS = 4_000;
+
     /** A commit point whose files are held on the disk. */
     private record Held(CommitPoint commitPoint, Runnable release) {}
 
@@ -75,6 +78,9 @@ final class Importer implements Primary, ImportFolder.Listener {
     private volatile boolean stopped;
     private long offeredAt;
     private long tailFiles;
+
+    /** The leader's checkpoint after which it last called for another. */
+    private CheckpointId calledAt = CheckpointId.NONE;
 
     /** When the offer's {@link Imported#completeAtMillis} was last read off the wall clock, or taken over. */
     private Moment stampedAt;
@@ -204,8 +210,22 @@ final class Importer implements Primary, ImportFolder.Listener {
         admission.review();
         Copy copy = importers.copyOf(this);
         ImportFolder files = folder;
-        if (copy != null && files != null && copy.hasRecentProof())
-            receipts.report(copy.pendingMerges(), files::hasAdmitted, () -> importers.toLeader(() -> !stopped));
+        if (copy == null || files == null || !copy.hasRecentProof()) return;
+        receipts.report(copy.pendingMerges(), files::hasAdmitted, () -> importers.toLeader(() -> !stopped));
+        callForRefreshIfStale(copy);
+    }
+
+    /** Writes that it found in the log at its start may be of any age, so it refuses until they are published, however far off that is. */
+    private void callForRefreshIfStale(Copy copy) {
+        LeaderProof proof = copy.asLeaderProof();
+        if (proof == null
+                || proof.ageMillis() < CALL_FROM_AGE_MILLIS
+                || proof.checkpoint().equals(calledAt)
+                || copy.knownSeqNo() <= offered.commitPoint().maxSeqNo()
+                || Freshness.dueAfterMillis(node.host().refreshIntervalMillis(shard)) <= Freshness.BRISK_REFRESH_MILLIS)
+            return;
+        calledAt = proof.checkpoint();
+        importers.leader().callForRefresh();
     }
 
     Imported imported() {

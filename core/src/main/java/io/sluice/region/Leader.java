@@ -3,6 +3,7 @@ package io.sluice.region;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Formats;
 import io.sluice.blob.BlobException;
+import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
@@ -13,12 +14,15 @@ import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.ForeignCatalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
+import io.sluice.format.Keys;
 import io.sluice.format.Owner;
 import io.sluice.format.Stored;
 import io.sluice.id.Eras;
 import io.sluice.id.ShardId;
+import io.sluice.id.Uuids;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.SafetyTimes;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +38,7 @@ final class Leader {
     private final CatalogService own;
     private final ForeignCatalog catalog;
     private final Turns<CatalogObject> reads;
+    private final Turns<Boolean> refreshCalls;
 
     /** @param bucket null if this node was given none */
     Leader(Fibers fibers, @Nullable Bucket bucket, CatalogService own) {
@@ -42,6 +47,7 @@ final class Leader {
         this.own = own;
         this.catalog = new ForeignCatalog(fibers);
         this.reads = new Turns<>(fibers, () -> catalog.read(requests()));
+        this.refreshCalls = new Turns<>(fibers, this::storeRefreshCall);
     }
 
     boolean isGiven() {
@@ -104,6 +110,17 @@ final class Leader {
     Catalog update(String cluster, UnaryOperator<Catalog> change) {
         return catalog.update(requests(), latest -> change.apply(requireCluster(latest.catalog(), cluster)))
                 .catalog();
+    }
+
+    /** Asks its writers to publish the followed shards' writes. Nothing waits for that, and many importers share one call. */
+    void callForRefresh() {
+        var _ = refreshCalls.share();
+    }
+
+    private boolean storeRefreshCall() {
+        byte[] call = Uuids.next(fibers.random()).getBytes(StandardCharsets.UTF_8);
+        requests().putWhole(Keys.REFRESH_CALL, BlobStore.Body.of(call));
+        return true;
     }
 
     private <T> T inTime(CompletableFuture<T> read) {

@@ -1,9 +1,11 @@
 package io.sluice.region;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
+import io.sluice.catalog.CatalogRules;
 import io.sluice.catalog.Following;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.OwedFence;
@@ -195,7 +197,7 @@ record MirroredIndices(CatalogObject leader) {
             return paused(index, Objects.requireNonNull(objectionTo(source)));
         if (there != null && there.era() >= region.era())
             region = Region.following(Region.Peer.of(theirs(), source, there.era()));
-        ObjectNode aliases = aliasesFor(source, own);
+        ObjectNode aliases = aliasesFor(source, index, own);
         boolean filling = theirs().rebuildInto(source.uuid()) != null;
         boolean redefined = source.mappingVersion() > index.mappingVersion();
         if (!redefined
@@ -210,16 +212,25 @@ record MirroredIndices(CatalogObject leader) {
     }
 
     /** The leader's, but for names that stand for something else here. */
-    private ObjectNode aliasesFor(IndexMetadata source, Catalog own) {
+    private ObjectNode aliasesFor(IndexMetadata source, IndexMetadata follower, Catalog own) {
         ObjectNode aliases = source.aliases().deepCopy();
         for (String alias : aliasesOf(source).toList()) {
             List<IndexMetadata> leading =
                     own.byAlias(alias).stream().filter(MirroredIndices::leads).toList();
             if (own.indices().containsKey(alias) || !mayJoin(alias, leading, own)) aliases.remove(alias);
+            else if (!leading.isEmpty() && onlyDisclaimsWrites(aliases.get(alias), follower.aliases().get(alias)))
+                aliases.withObjectProperty(alias).remove(CatalogRules.WRITE_INDEX);
             else if (writesElsewhere(alias, source, own))
-                aliases.withObjectProperty(alias).put("is_write_index", false);
+                aliases.withObjectProperty(alias).put(CatalogRules.WRITE_INDEX, false);
         }
         return aliases;
+    }
+
+    /** The other region adds that by itself, as below. Beside this region's own indices it says nothing, and would refuse writes once those are gone. */
+    private static boolean onlyDisclaimsWrites(JsonNode theirs, @Nullable JsonNode own) {
+        return own instanceof ObjectNode plain
+                && !plain.has(CatalogRules.WRITE_INDEX)
+                && plain.deepCopy().put(CatalogRules.WRITE_INDEX, false).equals(theirs);
     }
 
     /** Alone behind the alias here, the follower would pass for its write index, and a promotion would fence the true one. */

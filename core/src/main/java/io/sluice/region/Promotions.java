@@ -7,6 +7,7 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Region;
+import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Owner;
@@ -24,7 +25,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +39,8 @@ record Promotions(
         Positions positions,
         Snapshots snapshots) {
     private static final long SNAPSHOT_PATIENCE_MILLIS = 15_000;
+
+    private static final String SNAPSHOT_PREFIX = "promotion-";
 
     private static final int OWNERS_AT_ONCE = 128;
 
@@ -150,7 +152,27 @@ record Promotions(
         Region.Promotion begun = Objects.requireNonNull(region.promotion());
         Region.Promotion ended = begun.endingAt(
                 opened.stream().map(Position::maxSeqNo).toList(), begun.forced() ? takeSnapshot(index) : "");
-        change(index, now -> now.with(now.requireRegion().leading(ended)));
+        node.fibers().await(catalogs.update(catalog -> stillAs(index, catalog) == null
+                ? catalog
+                : changed(
+                        withoutOtherSnapshots(catalog, index, ended.snapshot()),
+                        index,
+                        now -> now.with(now.requireRegion().leading(ended)))));
+    }
+
+    /** Another controller may have made the same step. Its snapshot would keep the index's files for good, and might have later writes. */
+    private static Catalog withoutOtherSnapshots(Catalog catalog, IndexMetadata index, String kept) {
+        RetentionHolds holds = catalog.holds();
+        for (SnapshotEntry entry : catalog.holds().snapshots()) {
+            String name = entry.name();
+            if (name.startsWith(SNAPSHOT_PREFIX) && name.endsWith(snapshotSuffix(index)) && !name.equals(kept))
+                holds = holds.without(entry);
+        }
+        return catalog.with(holds);
+    }
+
+    private static String snapshotSuffix(IndexMetadata index) {
+        return "-" + index.requireRegion().era() + "-" + index.uuid().toLowerCase(Locale.ROOT);
     }
 
     /**
@@ -158,19 +180,21 @@ record Promotions(
      * it. Returns its name, or nothing.
      */
     private String takeSnapshot(IndexMetadata index) {
-        String name =
-                "promotion-" + node.fibers().wallMillis() + "-" + index.uuid().toLowerCase(Locale.ROOT);
+        String name = SNAPSHOT_PREFIX + node.fibers().wallMillis() + snapshotSuffix(index);
         CompletableFuture<SnapshotEntry> taken = snapshots
                 .take(
                         name,
-                        catalog -> Stream.ofNullable(stillAs(index, catalog)).toList(),
+                        catalog -> {
+                            IndexMetadata now = stillAs(index, catalog);
+                            if (now == null) throw Region.conflict("the promotion has ended meanwhile");
+                            return List.of(now);
+                        },
                         "{}",
                         false)
                 .ended();
         node.fibers().waitFor(taken, SNAPSHOT_PATIENCE_MILLIS);
         return taken.state() == Future.State.SUCCESS
                         && taken.join().state() == SnapshotEntry.State.SUCCESS
-                        && taken.join().shards() > 0
                 ? name
                 : "";
     }

@@ -70,6 +70,10 @@ final class RegionChores {
             else if (importers.followAnything()) mirror.watch();
             else mirror.rest();
         });
+        StandingFences fences = new StandingFences(fibers, catalogs, leader);
+        repeat("see that the old leaders are still fenced", () -> {
+            if (isController.getAsBoolean()) fences.reviewIfDue();
+        });
         repeat("renew the pins in the leader's catalog", () -> {
             if (isController.getAsBoolean()) pins.renewIfDue(catalogs.current());
         });

@@ -18,6 +18,9 @@ public interface Freshness {
     /** However rarely an index refreshes, a takeover should not have more log than this to read. */
     long LONGEST_REFRESH_MILLIS = 30_000;
 
+    /** With an interval up to this, the next refresh comes as soon as one that another region could call for. */
+    long BRISK_REFRESH_MILLIS = 2_000;
+
     /** The time since that instant, by whichever clock shows more. It never shrinks from call to call. */
     long ageMillis();
 

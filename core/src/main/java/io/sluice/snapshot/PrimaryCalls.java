@@ -16,12 +16,16 @@ import io.sluice.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,22 +68,36 @@ public record PrimaryCalls(Fibers fibers, Transport transport, ClusterView clust
 
     /** Each index's shards, in order. The catalog lists the caller's job already. */
     Map<String, List<PinnedShard>> pin(List<IndexMetadata> indices) {
-        Map<ShardId, String> names = new LinkedHashMap<>();
-        indices.forEach(index -> index.shardIds().forEach(shard -> names.put(shard, index.name())));
-        List<ShardId> shards = List.copyOf(names.keySet());
-        List<PinnedShard> pinned = fibers.map(
-                shards,
-                AT_ONCE,
-                shard -> ask(
-                        Objects.requireNonNull(names.get(shard)),
-                        shard,
-                        PIN,
-                        new PinRequest(id, shard),
-                        PinnedShard.class));
+        return pin(indices, (_, failure) -> {
+            throw failure;
+        });
+    }
+
+    /** @param onFailure throws, or else the index is left out */
+    Map<String, List<PinnedShard>> pin(
+            List<IndexMetadata> indices, BiConsumer<IndexMetadata, SluiceException> onFailure) {
+        Map<ShardId, IndexMetadata> owners = new LinkedHashMap<>();
+        indices.forEach(index -> index.shardIds().forEach(shard -> owners.put(shard, index)));
+        List<ShardId> shards = List.copyOf(owners.keySet());
+        Set<String> leftOut = new HashSet<>();
+        List<Optional<PinnedShard>> pinned = fibers.map(shards, AT_ONCE, shard -> {
+            IndexMetadata index = Objects.requireNonNull(owners.get(shard));
+            if (leftOut.contains(index.uuid())) return Optional.empty();
+            try {
+                return Optional.of(ask(index.name(), shard, PIN, new PinRequest(id, shard), PinnedShard.class));
+            } catch (SluiceException e) {
+                onFailure.accept(index, e);
+                leftOut.add(index.uuid());
+                return Optional.empty();
+            }
+        });
         Map<String, List<PinnedShard>> byUuid = new HashMap<>();
-        for (int i = 0; i < shards.size(); i++)
-            byUuid.computeIfAbsent(shards.get(i).indexUuid(), _ -> new ArrayList<>())
-                    .add(pinned.get(i));
+        for (int i = 0; i < shards.size(); i++) {
+            String uuid = shards.get(i).indexUuid();
+            if (!leftOut.contains(uuid))
+                byUuid.computeIfAbsent(uuid, _ -> new ArrayList<>())
+                        .add(pinned.get(i).orElseThrow());
+        }
         return byUuid;
     }
 

@@ -31,13 +31,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Takes, restores and cleans up after snapshots. Any thread may call it, and no call blocks, unless it says otherwise. */
@@ -49,6 +53,7 @@ public final class Snapshots {
     private static final long ORPHANS_EVERY_MILLIS = 5_000;
     private static final int MOST_ROUNDS_TO_READ_ALL_PINS = 60;
     private static final int LOOKS_AT_ONCE = 8;
+    private static final int NAMES_SHOWN = 10;
 
     /** Of attachments: the objects, a field's buffer that doubles, and the record. */
     private static final int COPIES_WHILE_WRITTEN = 5;
@@ -86,19 +91,24 @@ public final class Snapshots {
     /** As below, where no client has asked for it. */
     public Taking take(
             String name, Function<Catalog, List<IndexMetadata>> choice, String metadata, boolean withGlobalState) {
-        return take(name, choice, metadata, withGlobalState, ChangeTerms.NONE);
+        return take(name, choice, metadata, withGlobalState, _ -> false, ChangeTerms.NONE);
     }
 
-    /** Takes a snapshot of the indices that the function chooses. It has every write acknowledged before this call. */
+    /**
+     * Takes a snapshot of the indices that the function chooses. It has every write acknowledged before this call.
+     *
+     * @param isDispensable whether the snapshot goes on without an index that cannot be taken, if there are others
+     */
     public Taking take(
             String name,
             Function<Catalog, List<IndexMetadata>> choice,
             String metadata,
             boolean withGlobalState,
+            Predicate<IndexMetadata> isDispensable,
             ChangeTerms terms) {
         CompletableFuture<Void> listed = new CompletableFuture<>();
         CompletableFuture<SnapshotEntry> ended =
-                offFiber(() -> take(name, choice, metadata, withGlobalState, terms, listed));
+                offFiber(() -> take(name, choice, metadata, withGlobalState, isDispensable, terms, listed));
         return new Taking(
                 listed.applyToEitherAsync(ended.thenAccept(_ -> {}), Function.identity(), fibers::offload), ended);
     }
@@ -108,6 +118,7 @@ public final class Snapshots {
             Function<Catalog, List<IndexMetadata>> choice,
             String metadata,
             boolean withGlobalState,
+            Predicate<IndexMetadata> isDispensable,
             ChangeTerms terms,
             CompletableFuture<Void> listed) {
         RetentionHolds.Job job = jobs.newJob(List.of(), Stream.empty());
@@ -137,8 +148,7 @@ public final class Snapshots {
         try {
             jobs.run(job, start, terms, () -> {
                 listed.complete(null);
-                store(job, indices, withGlobalState);
-                return UnaryOperator.identity();
+                return pinAndStore(job, indices, withGlobalState, isDispensable);
             });
         } catch (RuntimeException e) {
             failure = e;
@@ -149,8 +159,30 @@ public final class Snapshots {
         throw listed.isDone() && !catalogs.current().holds().lists(job.id()) ? missing(name) : explain(failure);
     }
 
-    private void store(RetentionHolds.Job job, List<IndexMetadata> indices, boolean withGlobalState) {
-        Map<String, List<PinnedShard>> pinned = primariesFor(job).pin(indices);
+    /** Returns the change that says what was left out. */
+    private UnaryOperator<Catalog> pinAndStore(
+            RetentionHolds.Job job, List<IndexMetadata> indices, boolean withGlobalState, Predicate<IndexMetadata> isDispensable) {
+        SortedMap<String, SluiceException> failures = new TreeMap<>();
+        Map<String, List<PinnedShard>> pinned = primariesFor(job).pin(indices, (index, failure) -> {
+            failures.putIfAbsent(index.name(), failure);
+            if (!isDispensable.test(index) || failures.size() == indices.size()) throw failure;
+        });
+        Map<Boolean, List<IndexMetadata>> byOutcome =
+                indices.stream().collect(Collectors.partitioningBy(index -> pinned.containsKey(index.uuid())));
+        store(job, Objects.requireNonNull(byOutcome.get(true)), pinned, withGlobalState);
+        if (failures.isEmpty()) return UnaryOperator.identity();
+        List<IndexMetadata> leftOut = Objects.requireNonNull(byOutcome.get(false));
+        String why = "it holds nothing of " + failures.keySet().stream().limit(NAMES_SHOWN).toList()
+                + (failures.size() > NAMES_SHOWN ? " and " + (failures.size() - NAMES_SHOWN) + " more" : "")
+                + ": " + failures.firstEntry().getValue().reason();
+        return catalog -> catalog.with(catalog.holds().leavingOut(job.id(), leftOut, why));
+    }
+
+    private void store(
+            RetentionHolds.Job job,
+            List<IndexMetadata> indices,
+            Map<String, List<PinnedShard>> pinned,
+            boolean withGlobalState) {
         // Read after the checkpoints were made, so that each mapping has every field that they use.
         Catalog latest = fibers.await(catalogs.refresh());
         SnapshotJobs.requireListed(latest, job);

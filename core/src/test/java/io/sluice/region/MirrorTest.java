@@ -337,6 +337,20 @@ final class MirrorTest {
     }
 
     @Test
+    void suchAnAliasComesBackFromTheOtherRegionAsItWas() {
+        Catalog east = EAST.with(index("east", "local", "shop"));
+        Catalog west = forced(mirrored(WEST, east), "shop-1");
+        IndexMetadata promoted = west.indices().get("shop-1");
+        Region opening = promoted.requireRegion();
+        west = west.with(promoted.with(opening.leading(opening.promotion())));
+        assertThat(west.writeIndexOf("shop")).isNull();
+
+        east = mirrored(east.with(FIRST.with(Region.following(Region.Peer.of(west, promoted, opening.era())))), west);
+
+        assertThat(east.indices().get("shop-1").aliases()).isEqualTo(FIRST.aliases());
+    }
+
+    @Test
     void aFollowerThatLevel3PausedForADeletionFencesNoNamesake() {
         IndexMetadata paused = MirroredIndices.paused(
                 WEST.indices().get("shop-1"), "[shop-1] has been deleted in the leader's region");

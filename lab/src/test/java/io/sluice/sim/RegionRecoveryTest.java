@@ -8,11 +8,13 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.OwedFence;
 import io.sluice.catalog.Region;
+import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
 import io.sluice.format.Owner;
 import io.sluice.id.ShardId;
 import io.sluice.region.Position;
+import io.sluice.write.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -112,6 +114,50 @@ final class RegionRecoveryTest {
             sim.await("the fence", () -> sim.west.promotion().settled());
             assertThat(sim.west.promotion().leaderWentBack()).isTrue();
             assertThat(sim.start(sim.east, true)).isCompletedExceptionally();
+        }
+    }
+
+    /** It returns with the backup put back, and the old leader's nodes starting. */
+    private static void putBackFromBeforeTheFence(RegionSimulation sim, boolean byForce, Runnable afterTheFence) {
+        sim.stopJudging();
+        sim.east.killAll();
+        sim.runFor(1_000);
+        Map<String, BlobStore.Blob> backup = new TreeMap<>(sim.east.objects());
+        sim.promote(sim.west, byForce);
+        sim.await("the fence", () -> sim.west.promotion().settled());
+        afterTheFence.run();
+        sim.east.objects().clear();
+        sim.east.objects().putAll(backup);
+        sim.east.restartAll();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOldLeaderThatIsPutBackFromBeforeItsFenceIsFencedAgain(boolean byForce) throws IOException {
+        try (RegionSimulation sim = following(1_000)) {
+            putBackFromBeforeTheFence(sim, byForce, () -> {});
+            sim.runFor(5_000);
+
+            assertThat(sim.east.role()).isEqualTo(Region.Role.FENCED);
+            sim.await("the end of its writes", () -> sim.west.promotion().settled());
+            assertThat(sim.get(sim.east)).isInstanceOf(Outcome.Failed.class);
+            assertThat(sim.west.promotion().leaderWentBack()).isTrue();
+            assertThat(sim.start(sim.east, true)).isCompletedExceptionally();
+        }
+    }
+
+    /** A known issue. */
+    @Test
+    void itLeadsAgainIfThePromotedIndexHasBeenDeleted() throws IOException {
+        try (RegionSimulation sim = following(1_000)) {
+            putBackFromBeforeTheFence(sim, false, () -> {
+                IndexMetadata promoted = sim.west.index();
+                change(sim, sim.west, catalog -> catalog.without(promoted));
+            });
+
+            awaitWrites(sim, 20);
+            sim.runFor(10_000);
+            assertThat(sim.east.role()).isNull();
         }
     }
 
@@ -221,6 +267,23 @@ final class RegionRecoveryTest {
     }
 
     @Test
+    void anImporterThatStartsBehindUnpublishedWritesHasTheLeaderRefresh() throws IOException {
+        try (RegionSimulation sim = following(-1)) {
+            sim.setLoad(0);
+            sim.await("a refresh", () -> sim.isCurrent(sim.west));
+            awaitWrites(sim, 10);
+            sim.await("the next one", () -> sim.isCurrent(sim.west));
+            long refreshedAt = sim.world.now();
+            sim.west.killAll();
+            awaitWrites(sim, 5);
+            sim.west.restartAll();
+
+            sim.await("the follower to answer with those writes", () -> sim.isCurrent(sim.west));
+            assertThat(sim.world.now() - refreshedAt).isLessThan(20_000);
+        }
+    }
+
+    @Test
     void aFollowerThatCannotReadTheLeadersCatalogRefuses() throws IOException {
         try (RegionSimulation sim = following(1_000)) {
             sim.west.nodes.forEach(node -> node.linkFaults.refused = Keys.CATALOG::equals);
@@ -230,6 +293,19 @@ final class RegionRecoveryTest {
 
             sim.west.nodes.forEach(node -> node.linkFaults.refused = _ -> false);
             sim.settle();
+        }
+    }
+
+    @Test
+    void twoControllersLeaveOneSnapshotOfAForcedPromotion() throws IOException {
+        try (RegionSimulation sim = following(1_000)) {
+            sim.west.cutLink(Integer.MAX_VALUE);
+            sim.promote(sim.west, true);
+            sim.runFor(3_000);
+
+            assertThat(sim.west.stored().holds().snapshots())
+                    .extracting(SnapshotEntry::name)
+                    .containsExactly(sim.west.promotion().snapshot());
         }
     }
 

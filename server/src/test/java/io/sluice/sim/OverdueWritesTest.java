@@ -270,7 +270,7 @@ final class OverdueWritesTest {
         assertAnswerUntil(world.now() + 50_000, SHARDS);
     }
 
-    /** A known issue. So it is in a second region, which can ask its leader's writers nothing. */
+    /** A known issue. An importer can ask its leader's writers nothing either, and calls for a refresh through their bucket. */
     @Test
     void aCopyThatStartsOutOfTheWritersReachRefusesUntilItsNextRefresh() {
         network.refuseAction(ASKING);

@@ -89,6 +89,7 @@ public final class PrimaryTerm {
     private Head.@Nullable Entry storedEntry;
     private long capturedAt;
     private volatile long startedAt;
+    private boolean wasFollowed;
     private boolean releaseAsked;
     private boolean finalCapture;
     private boolean over;
@@ -357,6 +358,14 @@ public final class PrimaryTerm {
     void publishSoon() {
         hurried = true;
         wake.raise();
+    }
+
+    /** Whether another region may follow it, and it has writes whose refresh may be far off. Call it every second. */
+    boolean mayKeepFollowerWaiting() {
+        if (refreshMillis() <= Freshness.BRISK_REFRESH_MILLIS) return false;
+        // A paused follower takes its pin away, and this node would hear of its return only at its next read of the catalog.
+        wasFollowed = wasFollowed || node.host().isFollowed(shard);
+        return wasFollowed && unpublished.exist();
     }
 
     private long refreshMillis() {

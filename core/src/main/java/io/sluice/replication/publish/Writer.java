@@ -101,7 +101,7 @@ public final class Writer {
         writer.startFiber(writer.publisher::run);
         writer.startFiber(writer.hints::sendHeartbeats);
         writer.startFiber(writer.cleanup::run);
-        writer.startFiber(writer::lookForSealWhileStuck);
+        writer.startFiber(writer::watchBucket);
         LOG.info("writer {} started", writer.id);
         return writer;
     }
@@ -292,11 +292,13 @@ public final class Writer {
         });
     }
 
-    /** A writer whose writes fail cannot meet its seal by writing, and nobody seals one that has released every shard. */
-    private void lookForSealWhileStuck() {
+    private void watchBucket() {
         Requests requests = node.bucket().requests(Priority.URGENT, this::running);
+        RefreshCallWatch calls = new RefreshCallWatch(node, this);
         while (running) {
             node.fibers().sleep(STUCK_MILLIS / 2);
+            calls.review();
+            // A writer whose writes fail cannot meet its seal by writing, and nobody seals one that has released every shard.
             if (storeHealth().stuckWrite(STUCK_MILLIS) != null
                     && Stored.head(requests, id).value().sealed()) onSealed("head");
             if (primaryTerms.isEmpty() && storeHealth().hasStuckWriteUnder(Keys.logOf(id), STUCK_MILLIS))

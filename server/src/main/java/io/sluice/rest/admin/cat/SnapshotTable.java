@@ -8,8 +8,7 @@ final class SnapshotTable {
             .show("id snapshot", "its name", SnapshotEntry::name)
             .show(
                     "status s",
-                    "IN_PROGRESS, SUCCESS or FAILED",
-                    entry -> entry.state().name())
+                    "IN_PROGRESS, SUCCESS, PARTIAL or FAILED", SnapshotEntry::shownState)
             .show("start_epoch ste", "when it began, in seconds since 1970", entry -> entry.startMillis() / 1000)
             .show("start_time sti", "the same, in UTC", entry -> Cells.timeOfDay(entry.startMillis()))
             .show("end_epoch ete", "when it ended, or 0", entry -> entry.endMillis() / 1000)
@@ -22,7 +21,7 @@ final class SnapshotTable {
             .show("successful_shards ss", "all or none", entry -> entry.shardsIf(SnapshotEntry.State.SUCCESS))
             .show("failed_shards fs", "all or none", entry -> entry.shardsIf(SnapshotEntry.State.FAILED))
             .show("total_shards ts", "of all its indices", SnapshotEntry::shards)
-            .offer("reason r", "why it failed", SnapshotEntry::failure);
+            .offer("reason r", "why it failed, or what it lacks", SnapshotEntry::failure);
 
     private SnapshotTable() {}
 }

@@ -128,6 +128,8 @@ public record SnapshotEndpoints(
                 catalog -> wholeAmong(indices, catalog),
                 metadata.toString(),
                 global,
+                // The other region must not keep this one from saving its own indices.
+                index -> index.isImported() && !indices.parts().contains(index.name()),
                 ChangeRequests.terms(request));
         if (!waits) return taking.listed().thenApply(_ -> accepted());
         return LongWait.unlessHeldUp(health, indices, "the snapshot", taking.ended())
@@ -136,6 +138,12 @@ public record SnapshotEndpoints(
                     if (entry.state() == SnapshotEntry.State.FAILED)
                         throw new SluiceException(
                                 503, "snapshot_exception", "the snapshot [" + name + "] failed: " + entry.failure());
+                    if (entry.isPartial())
+                        throw new SluiceException(
+                                503,
+                                "snapshot_exception",
+                                "the snapshot [" + name + "] is PARTIAL. Its other indices are saved, but "
+                                        + entry.failure());
                     return RestResponse.ok(Json.object().set("snapshot", describe(entry)));
                 });
     }
@@ -300,7 +308,7 @@ public record SnapshotEndpoints(
         json.put("include_global_state", entry.hasGlobalState());
         JsonNode metadata = Json.parse(entry.metadata().getBytes(StandardCharsets.UTF_8));
         if (!metadata.isEmpty()) json.set("metadata", metadata);
-        json.put("state", entry.state().name());
+        json.put("state", entry.shownState());
         if (!entry.failure().isEmpty()) json.put("reason", entry.failure());
         json.put("start_time", Instant.ofEpochMilli(entry.startMillis()).toString())
                 .put("start_time_in_millis", entry.startMillis());
