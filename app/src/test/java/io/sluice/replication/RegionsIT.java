@@ -284,7 +284,9 @@ final class RegionsIT {
         WEST.call("PUT", "/saved-own/_doc/1", "{}").ok();
         String path = "/_snapshot/bucket/%s?wait_for_completion=true";
 
-        assertThat(WEST.call("PUT", path.formatted("both"), "{\"indices\": \"saved-*\"}").status()).isEqualTo(503);
+        assertThat(WEST.call("PUT", path.formatted("both"), "{\"indices\": \"saved-*\"}")
+                        .status())
+                .isEqualTo(503);
         WEST.call("PUT", path.formatted("named"), "{\"indices\": \"saved-follower,saved-own\"}");
 
         assertThat(WEST.get("/_snapshot/bucket/named").body()).contains("FAILED");

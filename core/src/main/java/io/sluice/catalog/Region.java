@@ -128,7 +128,15 @@ public record Region(
 
         public Promotion asSettled(boolean wentBack) {
             return new Promotion(
-                    forced, completeAtMillis, lastSeqNos, true, snapshot, hadFollowed, names, List.of(), wentBack || leaderWentBack);
+                    forced,
+                    completeAtMillis,
+                    lastSeqNos,
+                    true,
+                    snapshot,
+                    hadFollowed,
+                    names,
+                    List.of(),
+                    wentBack || leaderWentBack);
         }
     }
 

@@ -218,7 +218,9 @@ record MirroredIndices(CatalogObject leader) {
             List<IndexMetadata> leading =
                     own.byAlias(alias).stream().filter(MirroredIndices::leads).toList();
             if (own.indices().containsKey(alias) || !mayJoin(alias, leading, own)) aliases.remove(alias);
-            else if (!leading.isEmpty() && onlyDisclaimsWrites(aliases.get(alias), follower.aliases().get(alias)))
+            else if (!leading.isEmpty()
+                    && onlyDisclaimsWrites(
+                            aliases.get(alias), follower.aliases().get(alias)))
                 aliases.withObjectProperty(alias).remove(CatalogRules.WRITE_INDEX);
             else if (writesElsewhere(alias, source, own))
                 aliases.withObjectProperty(alias).put(CatalogRules.WRITE_INDEX, false);

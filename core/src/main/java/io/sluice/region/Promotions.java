@@ -152,12 +152,13 @@ record Promotions(
         Region.Promotion begun = Objects.requireNonNull(region.promotion());
         Region.Promotion ended = begun.endingAt(
                 opened.stream().map(Position::maxSeqNo).toList(), begun.forced() ? takeSnapshot(index) : "");
-        node.fibers().await(catalogs.update(catalog -> stillAs(index, catalog) == null
-                ? catalog
-                : changed(
-                        withoutOtherSnapshots(catalog, index, ended.snapshot()),
-                        index,
-                        now -> now.with(now.requireRegion().leading(ended)))));
+        node.fibers()
+                .await(catalogs.update(catalog -> stillAs(index, catalog) == null
+                        ? catalog
+                        : changed(
+                                withoutOtherSnapshots(catalog, index, ended.snapshot()),
+                                index,
+                                now -> now.with(now.requireRegion().leading(ended)))));
     }
 
     /** Another controller may have made the same step. Its snapshot would keep the index's files for good, and might have later writes. */
@@ -193,10 +194,7 @@ record Promotions(
                         false)
                 .ended();
         node.fibers().waitFor(taken, SNAPSHOT_PATIENCE_MILLIS);
-        return taken.state() == Future.State.SUCCESS
-                        && taken.join().state() == SnapshotEntry.State.SUCCESS
-                ? name
-                : "";
+        return taken.state() == Future.State.SUCCESS && taken.join().state() == SnapshotEntry.State.SUCCESS ? name : "";
     }
 
     private static List<ShardId> peerShards(IndexMetadata index) {

@@ -44,8 +44,8 @@ final class StandingFences {
         for (IndexMetadata index : successors) {
             if (!leadsAgain(index.requireRegion(), theirs)) continue;
             LOG.warn("the old leader of [{}] has lost its fence, and will be fenced again", index.name());
-            fibers.await(catalogs.update(catalog ->
-                    Promotions.changed(catalog, index, now -> now.with(now.requireRegion().owingFenceAgain()))));
+            fibers.await(catalogs.update(catalog -> Promotions.changed(
+                    catalog, index, now -> now.with(now.requireRegion().owingFenceAgain()))));
         }
     }
 

@@ -161,7 +161,10 @@ public final class Snapshots {
 
     /** Returns the change that says what was left out. */
     private UnaryOperator<Catalog> pinAndStore(
-            RetentionHolds.Job job, List<IndexMetadata> indices, boolean withGlobalState, Predicate<IndexMetadata> isDispensable) {
+            RetentionHolds.Job job,
+            List<IndexMetadata> indices,
+            boolean withGlobalState,
+            Predicate<IndexMetadata> isDispensable) {
         SortedMap<String, SluiceException> failures = new TreeMap<>();
         Map<String, List<PinnedShard>> pinned = primariesFor(job).pin(indices, (index, failure) -> {
             failures.putIfAbsent(index.name(), failure);
@@ -172,7 +175,8 @@ public final class Snapshots {
         store(job, Objects.requireNonNull(byOutcome.get(true)), pinned, withGlobalState);
         if (failures.isEmpty()) return UnaryOperator.identity();
         List<IndexMetadata> leftOut = Objects.requireNonNull(byOutcome.get(false));
-        String why = "it holds nothing of " + failures.keySet().stream().limit(NAMES_SHOWN).toList()
+        String why = "it holds nothing of "
+                + failures.keySet().stream().limit(NAMES_SHOWN).toList()
                 + (failures.size() > NAMES_SHOWN ? " and " + (failures.size() - NAMES_SHOWN) + " more" : "")
                 + ": " + failures.firstEntry().getValue().reason();
         return catalog -> catalog.with(catalog.holds().leavingOut(job.id(), leftOut, why));

@@ -363,7 +363,8 @@ public final class PrimaryTerm {
     /** Whether another region may follow it, and it has writes whose refresh may be far off. Call it every second. */
     boolean mayKeepFollowerWaiting() {
         if (refreshMillis() <= Freshness.BRISK_REFRESH_MILLIS) return false;
-        // A paused follower takes its pin away, and this node would hear of its return only at its next read of the catalog.
+        // A paused follower takes its pin away, and this node would hear of its return only at its next read of the
+        // catalog.
         wasFollowed = wasFollowed || node.host().isFollowed(shard);
         return wasFollowed && unpublished.exist();
     }

@@ -40,6 +40,8 @@ final class RefreshCallWatch {
     }
 
     private List<PrimaryTerm> awaited() {
-        return writer.primaryTerms().stream().filter(PrimaryTerm::mayKeepFollowerWaiting).toList();
+        return writer.primaryTerms().stream()
+                .filter(PrimaryTerm::mayKeepFollowerWaiting)
+                .toList();
     }
 }

@@ -298,7 +298,8 @@ public final class Writer {
         while (running) {
             node.fibers().sleep(STUCK_MILLIS / 2);
             calls.review();
-            // A writer whose writes fail cannot meet its seal by writing, and nobody seals one that has released every shard.
+            // A writer whose writes fail cannot meet its seal by writing, and nobody seals one that has released every
+            // shard.
             if (storeHealth().stuckWrite(STUCK_MILLIS) != null
                     && Stored.head(requests, id).value().sealed()) onSealed("head");
             if (primaryTerms.isEmpty() && storeHealth().hasStuckWriteUnder(Keys.logOf(id), STUCK_MILLIS))

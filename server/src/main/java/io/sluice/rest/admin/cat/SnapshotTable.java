@@ -6,9 +6,7 @@ import io.sluice.catalog.SnapshotEntry;
 final class SnapshotTable {
     static final Table<SnapshotEntry> SNAPSHOTS = new Table<SnapshotEntry>()
             .show("id snapshot", "its name", SnapshotEntry::name)
-            .show(
-                    "status s",
-                    "IN_PROGRESS, SUCCESS, PARTIAL or FAILED", SnapshotEntry::shownState)
+            .show("status s", "IN_PROGRESS, SUCCESS, PARTIAL or FAILED", SnapshotEntry::shownState)
             .show("start_epoch ste", "when it began, in seconds since 1970", entry -> entry.startMillis() / 1000)
             .show("start_time sti", "the same, in UTC", entry -> Cells.timeOfDay(entry.startMillis()))
             .show("end_epoch ete", "when it ended, or 0", entry -> entry.endMillis() / 1000)
