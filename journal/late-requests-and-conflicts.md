@@ -28,7 +28,7 @@ This one looked more hopeful, since the rest of the cluster does know that the n
 | Have the primary refuse a write that is older than the document | The node dates the request from its arrival, which is after the newer write |
 | Drop a write whose client has closed the connection | The manual promises that a write runs to its end, and a proxy hides the close |
 
-Only the client knows when it gave up. With `if_seq_no` or an external version it says so, and the late write gets a 409.
+The first two ideas were each half of [a later fix](bugs/frozen-machine-writes-late.md), which leaves only the balancer's new connection. There, only the client knows when it gave up. With `if_seq_no` or an external version it says so, and the late write gets a 409.
 
 ## A job that answers 409 after it has written
 

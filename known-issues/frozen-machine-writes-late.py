@@ -1,7 +1,7 @@
-"""A machine that was frozen with all its clocks carries out a write that its client gave up long ago, over a newer one.
+"""A balancer keeps a write for a frozen machine, which then carries it out over a newer one, long after its client gave up.
 
-To such a machine, the request arrives as it wakes and no time has passed. A relay that keeps the request for 32 s stands in
-for that, since a signal cannot stop the kernel's clocks. CONTROL=1 stops the process for as long, with the request in its socket.
+The machine refuses it on a connection from before it woke. On a later one it cannot be told from a new write, so the case needs
+only a relay that keeps the request for 32 s. CONTROL=1 stops the process for as long, with the request in its socket.
 """
 
 import socket

@@ -42,4 +42,9 @@ final class SystemScheduler implements Scheduler {
     public long wallMillis() {
         return Clock.SYSTEM.wallMillis();
     }
+
+    @Override
+    public WallReadings wallReadings() {
+        return Clock.SYSTEM.wallReadings();
+    }
 }

@@ -3,6 +3,7 @@ package io.sluice.runtime;
 import java.time.Duration;
 import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
@@ -17,23 +18,20 @@ public final class WallReadings {
     /** A day's, if the clock is read in each. */
     private static final int PERIODS_REMEMBERED = 144;
 
-    private static final long UNHEARD = Long.MIN_VALUE;
-
     private final Clock clock;
 
     /** How far the wall clock was ahead of the other, by the number of the period. */
     private final NavigableMap<Long, LongSummaryStatistics> offsets = new TreeMap<>();
 
-    /** The same of the store's clock, by its last reply. */
-    private volatile long storeOffset = UNHEARD;
+    private final StoreClock store;
 
     public WallReadings(Clock clock) {
         this.clock = clock;
+        this.store = new StoreClock(clock);
     }
 
-    /** A reply of the store has just come with that date. */
-    public void onStoreTime(long wallMillis) {
-        storeOffset = wallMillis - clock.millis();
+    public StoreClock store() {
+        return store;
     }
 
     /**
@@ -42,12 +40,12 @@ public final class WallReadings {
      */
     public synchronized long earliestNow() {
         long now = read();
-        long store = storeOffset;
-        if (store == UNHEARD) return 0;
+        OptionalLong ofStore = store.aheadMillis();
+        if (ofStore.isEmpty()) return 0;
         return now
                 + offsets.values().stream()
                         .mapToLong(LongSummaryStatistics::getMin)
-                        .reduce(store, Math::min);
+                        .reduce(ofStore.getAsLong(), Math::min);
     }
 
     /** The stamp for a new thing that will expire, which a clock that is behind or has just been set back does not make look old. */
@@ -56,7 +54,7 @@ public final class WallReadings {
         return now
                 + offsets.tailMap(Math.floorDiv(now, PERIOD_MILLIS) - 1).values().stream()
                         .mapToLong(LongSummaryStatistics::getMax)
-                        .reduce(storeOffset, Math::max);
+                        .reduce(store.aheadMillis().orElse(Long.MIN_VALUE), Math::max);
     }
 
     /** Returns the time by the clock that never jumps. */

@@ -150,9 +150,9 @@ final class KeyringTest {
                 () -> keys.with(other, true, ahead.earliestNow(), _ -> false).keys();
 
         assertThat(left.get()).as("before the store has told its time").contains(storefront);
-        ahead.onStoreTime(2);
+        ahead.store().onReply(2, 0);
         assertThat(left.get()).contains(storefront);
-        ahead.onStoreTime(30 * DAY);
+        ahead.store().onReply(30 * DAY, 0);
         assertThat(left.get()).containsExactly(other);
     }
 

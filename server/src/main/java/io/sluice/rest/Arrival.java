@@ -67,7 +67,9 @@ public final class Arrival {
         // A closed socket no longer tells, and a neglected one tells only of what came last.
         boolean doubtful = (silent < 0 || trace.unreadMillis() > LoopStalls.LEAST_MILLIS) && trace.isClosing();
         long waited = doubtful ? Math.max(known, sinceReadMillis() + trace.unreadMillis()) : known;
-        spentMillis = () -> waited + read.ageMillis();
+        // A suspension may show both on the wall clock and as a freeze.
+        spentMillis = () -> Math.max(
+                waited + read.ageMillis(), trace.frozenMillis() + Clock.SYSTEM.millis() - read.millis());
     }
 
     /** If so, its {@link #age} is right only once whatever lay behind it in its socket has been read too. */
@@ -102,7 +104,7 @@ public final class Arrival {
 
     /** At most how long its network thread has stood still since the request came. */
     public long stoodMillis() {
-        return trace.stoodMillis();
+        return Math.max(trace.stoodMillis(), trace.frozenMillis());
     }
 
     /** If its node stops under it, it must get no status that clients retry by themselves. */
@@ -133,7 +135,7 @@ public final class Arrival {
         else if (told == null || trace.mayHaveBeenHeldBack())
             most = Math.max(most, Math.min(neglected, Math.min(trace.sendableMillis(), longestWaitMillis)));
         RequestAge sinceRead = trace.sinceRead();
-        return new RequestAge(sinceRead.leastMillis() + least, sinceRead.mostMillis() + most);
+        return new RequestAge(sinceRead.leastMillis() + least, sinceRead.mostMillis() + most + trace.frozenMillis());
     }
 
     public ClusterAdmin.Origin asOrigin() {

@@ -17,6 +17,7 @@ import io.sluice.http.Sockets;
 import io.sluice.http.VertxInternals;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
+import io.sluice.runtime.StoreClock;
 import io.sluice.write.route.RequestAge;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerRequest;
@@ -40,6 +41,7 @@ final class ArrivalStamper extends ChannelDuplexHandler {
 
     private final Channel channel;
     private final LoopStalls loopStalls;
+    private final StoreClock storeClock = Clock.SYSTEM.wallReadings().store();
 
     /** By their headers, which are all that Vert.x shows of Netty's requests. */
     private final IdentityHashMap<Object, Request> waiting = new IdentityHashMap<>(1);
@@ -55,6 +57,9 @@ final class ArrivalStamper extends ChannelDuplexHandler {
     private int unanswered;
     /** When the last answer began to leave, or else when the client connected. */
     private Moment clientsTurn;
+
+    /** The machine's {@link StoreClock#frozenMillis} at that moment. */
+    private long frozenBeforeTurn = storeClock.frozenMillis();
 
     private ArrivalStamper(Channel channel, LoopStalls loopStalls) {
         this.channel = channel;
@@ -114,6 +119,7 @@ final class ArrivalStamper extends ChannelDuplexHandler {
         if (message instanceof HttpResponse answer && answer.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
             unanswered--;
             clientsTurn = Moment.now(Clock.SYSTEM);
+            frozenBeforeTurn = storeClock.frozenMillis();
         }
         var _ = context.write(message, promise);
     }
@@ -133,6 +139,13 @@ final class ArrivalStamper extends ChannelDuplexHandler {
         if (!more) context.fireUserEventTriggered(event);
     }
 
+    /** The freezes that the request whose headers have just been read cannot have waited through. */
+    private long frozenBeforeNext() {
+        // In this order, a freeze that is learned of meanwhile counts.
+        long all = storeClock.frozenMillis();
+        return storeClock.hasJustThawed() ? frozenBeforeTurn : all;
+    }
+
     /** Of the request whose headers have just been read. */
     private long unseenMillisOfNext() {
         long unseen = loopStalls.unseenMillis();
@@ -150,6 +163,7 @@ final class ArrivalStamper extends ChannelDuplexHandler {
                 Math.max(loopStalls.behindMillis(), ignoredSince == null ? 0 : ignoredSince.ageMillis());
         private final long unseenMillis = unseenMillisOfNext();
         private final long sendableMillis = clientsTurn.ageMillis();
+        private final long frozenBefore = frozenBeforeNext();
         private final boolean awaitedContinue;
         private long bodyBytes;
         private @Nullable Moment whole;
@@ -178,6 +192,11 @@ final class ArrivalStamper extends ChannelDuplexHandler {
         @Override
         public long stoodMillis() {
             return stoodMillis.getAsLong();
+        }
+
+        @Override
+        public long frozenMillis() {
+            return storeClock.frozenMillis() - frozenBefore;
         }
 
         @Override

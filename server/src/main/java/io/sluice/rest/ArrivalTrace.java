@@ -21,6 +21,11 @@ interface ArrivalTrace {
         return 0;
     }
 
+    /** For how long this machine has been frozen, with its clocks, since its client could first have sent it. That may be learned late. */
+    default long frozenMillis() {
+        return 0;
+    }
+
     /** For how long its socket may have been neglected when its headers were read. */
     default long unreadMillis() {
         return 0;

@@ -305,7 +305,7 @@ class JobServiceTest {
         };
         Expiry<Long> ages = new Expiry<>(clock, 1);
         elapsed.set(1);
-        clock.wallReadings().onStoreTime(storesMillis);
+        clock.wallReadings().store().onReply(storesMillis, 0);
         return ages;
     }
 

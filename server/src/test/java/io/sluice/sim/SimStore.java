@@ -217,7 +217,7 @@ public final class SimStore implements BlobStore {
                 Consumer<CompletableFuture<T>> outcome = apply(effect);
                 long date = world.now() + bucket.clockAheadMillis;
                 process.deliver(latency - arrival, () -> {
-                    process.wallReadings().onStoreTime(date);
+                    process.wallReadings().store().onReply(date, latency);
                     outcome.accept(reply);
                 });
             });

@@ -1,5 +1,6 @@
 package io.sluice.blob.s3;
 
+import io.sluice.runtime.Clock;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,9 +22,10 @@ record CallConnections(SdkHttpClient pool, ReplyDates dates) implements SdkHttpC
         return new ExecutableHttpRequest() {
             @Override
             public HttpExecuteResponse call() throws IOException {
+                long sentMillis = Clock.SYSTEM.millis();
                 HttpExecuteResponse reply = prepared.call();
                 call.onReply();
-                dates.onReply(reply.httpResponse());
+                dates.onReply(reply.httpResponse(), Clock.SYSTEM.millis() - sentMillis);
                 int status = reply.httpResponse().statusCode();
                 if (status != 412) return status >= 400 && status < 500 ? whole(reply) : reply;
                 // MinIO closes the connection after a failed condition without saying so. Back in the pool, it would

@@ -1,6 +1,7 @@
 package io.sluice.blob.s3;
 
 import io.sluice.blob.BlobStore;
+import io.sluice.runtime.StoreClock;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -10,7 +11,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
-import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import javax.xml.stream.XMLInputFactory;
 import org.jspecify.annotations.Nullable;
@@ -72,9 +72,9 @@ public final class S3BlobStore implements BlobStore, Closeable {
         partitions = SdkClients.s3(settings, http);
     }
 
-    /** From now on the listener hears what the store's clock shows, in milliseconds since 1970, as its replies come. */
-    public S3BlobStore tellingTime(LongConsumer listener) {
-        dates.tell(listener);
+    /** From now on that clock hears the dates of the store's replies. */
+    public S3BlobStore tellingTime(StoreClock clock) {
+        dates.tell(clock);
         return this;
     }
 

@@ -11,7 +11,6 @@ import io.sluice.runtime.Scheduler;
 import io.sluice.transport.DroppedReply;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
-import io.sluice.write.message.SendTime;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import io.sluice.write.message.WriteEnvelope;
@@ -37,7 +36,6 @@ final class PrimaryDispatcher implements AutoCloseable {
     private static final long MAX_CALL_BYTES = 8 << 20;
     private static final long FIRST_PAUSE_MILLIS = 10;
     private static final long MAX_PAUSE_MILLIS = 100;
-    private static final long CLOCK_NOISE_MILLIS = 1_000;
 
     private final CatalogService catalog;
     private final ClusterView cluster;
@@ -46,12 +44,7 @@ final class PrimaryDispatcher implements AutoCloseable {
     /** By request. A call is answered as a whole, so one that mixed requests would make a write wait for a merge. */
     private final Map<Long, List<Delivery>> open = new ConcurrentHashMap<>();
 
-    /**
-     * By how much the wall clock of each node is ahead of this one's monotonic clock, at least, by its last reply. This one's wall
-     * clock may be wrong or jump, so it is not used. See {@link SendTime}.
-     */
-    private final Map<String, Long> clocksAhead = new ConcurrentHashMap<>();
-
+    private final PrimaryClocks clocks;
     private final AtomicLong requests = new AtomicLong();
     private volatile boolean closed;
 
@@ -60,6 +53,7 @@ final class PrimaryDispatcher implements AutoCloseable {
         this.cluster = cluster;
         this.transport = transport;
         this.scheduler = scheduler;
+        this.clocks = new PrimaryClocks(catalog, scheduler);
         cluster.onChange(_ -> {
             if (!open.isEmpty()) scheduler.after(0, () -> open.values().forEach(request -> send(request, false)));
         });
@@ -147,20 +141,26 @@ final class PrimaryDispatcher implements AutoCloseable {
         private List<ShardReply> read(byte[] bytes) {
             Decoder in = new Decoder(bytes);
             List<ShardReply> replies = in.list(ShardReply::readFrom);
-            clocksAhead.put(node, in.fixedLong() - scheduler.millis());
+            clocks.onReply(node, in.fixedLong());
             return replies;
         }
 
         /** Such a call says nothing about its shards, so it is no attempt that could use up a request's patience. */
         private boolean wasMisdated(List<ShardReply> replies, long assumedAhead) {
             return replies.stream().allMatch(ShardReply.NotHere.class::isInstance)
-                    && Math.abs(clocksAhead.getOrDefault(node, assumedAhead) - assumedAhead) > CLOCK_NOISE_MILLIS;
+                    && Math.abs(Objects.requireNonNull(clocks.of(node)).aheadMillis() - assumedAhead)
+                            > PrimaryClocks.NOISE_MILLIS;
         }
 
         void start() {
-            Long ahead = clocksAhead.get(node);
-            if (ahead == null) askTheTime();
-            else start(ahead);
+            PrimaryClocks.Reading clock = clocks.of(node);
+            if (clock == null) askTheTime();
+            else if (clock.checked().isDone()) start(clock.aheadMillis());
+            else resumeAfter(clock.checked());
+        }
+
+        private void resumeAfter(CompletableFuture<?> check) {
+            var _ = check.thenRun(() -> scheduler.after(0, () -> resume(repeated)));
         }
 
         /** A deadline that rests on a guess of the node's clock could be late by as much as its call is held up. */
