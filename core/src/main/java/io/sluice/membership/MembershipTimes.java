@@ -29,6 +29,9 @@ final class MembershipTimes {
     /** Its successor waits this long after taking the roll, which leaves a second for that read. */
     static final long LONE_SUCCESSOR_WAIT = LONE_ROLL_CHECK_EVERY + 1_000;
 
+    /** A lone node writes it this often, so that of two running copies of its process, one finds a write that it has not made. */
+    static final long LONE_ROLL_WRITE_EVERY = 30_000;
+
     /** While the store refuses requests, a node is given this long for a change of the roll before another tries. */
     static final long THROTTLED_PATIENCE = 30_000;
 

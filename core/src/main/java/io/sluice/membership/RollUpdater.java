@@ -44,6 +44,7 @@ final class RollUpdater {
     private boolean deposed;
     private boolean cloned;
     private long watchesUntil;
+    private long writtenAt;
     private long writingSince = Long.MAX_VALUE;
 
     /** The last change that was noted only to renew the lease. */
@@ -58,6 +59,7 @@ final class RollUpdater {
         this.orders = victory.roll().orders();
         this.office = victory.roll().office();
         this.leasedAt = victory.at();
+        this.writtenAt = node.now();
         possible.add(victory.roll());
     }
 
@@ -79,7 +81,7 @@ final class RollUpdater {
         return deposed;
     }
 
-    /** Whether it was deposed by a process with its own lock, which can only be on a clone of its machine. */
+    /** Whether it was deposed by a process with its own lock, or by a copy of itself, which can only be on a clone of its machine. */
     boolean wasCloned() {
         return cloned;
     }
@@ -195,6 +197,7 @@ final class RollUpdater {
         StoredRoll.Found written = node.replaceRoll(found, next, () -> inOffice.getAsBoolean() && !isPointless());
         if (written == null) return false;
         known = written;
+        writtenAt = node.now();
         possible.retainAll(List.of(next));
         renew(sentAt);
         writingSince = Long.MAX_VALUE;
@@ -209,7 +212,7 @@ final class RollUpdater {
     private void check() {
         while (inOffice.getAsBoolean()) {
             long wait = checkGapMillis() - leasedAt.ageMillis();
-            if (wait <= 0 && !readInTime()) {
+            if (wait <= 0 && (!readInTime() || isWriteDue())) {
                 if (entries.isStored(entries.changes())) renewal = entries.noteChange();
                 flush();
             }
@@ -217,12 +220,18 @@ final class RollUpdater {
         }
     }
 
-    /** Under a low cap, the copies' proofs need those requests more. */
     private long checkGapMillis() {
+        return watchesForClones() ? MembershipTimes.LONE_ROLL_CHECK_EVERY : MembershipTimes.ROLL_CHECK_EVERY;
+    }
+
+    /** Under a low cap, the copies' proofs need those requests more. */
+    private boolean watchesForClones() {
         RequestBudget budget = node.bucket().budget();
-        return stored().processes().size() == 1 && !budget.underPressure() && !budget.wasRefusedLately()
-                ? MembershipTimes.LONE_ROLL_CHECK_EVERY
-                : MembershipTimes.ROLL_CHECK_EVERY;
+        return stored().processes().size() == 1 && !budget.underPressure() && !budget.wasRefusedLately();
+    }
+
+    private boolean isWriteDue() {
+        return watchesForClones() && node.now() - writtenAt >= MembershipTimes.LONE_ROLL_WRITE_EVERY;
     }
 
     private boolean readInTime() {
@@ -249,10 +258,21 @@ final class RollUpdater {
             cloned = roll != null && roll.epoch() > stored().epoch() && isOnAClone(roll.entry(node.name()));
             return;
         }
+        if (isByACopy(roll)) {
+            deposed = true;
+            cloned = true;
+            return;
+        }
         known = found;
         // The maker of a mark waits out only the leases from before it.
         if (roll.challenge() == 0) renew(found.at());
         else writeAgain();
+    }
+
+    /** Only this process counts the versions of its epoch, so it has sent each one that is above the last that it knows. */
+    private boolean isByACopy(Roll roll) {
+        return roll.version() > stored().version()
+                && possible.stream().noneMatch(sent -> sent.version() == roll.version());
     }
 
     private boolean isOnAClone(Roll.@Nullable Entry namesake) {

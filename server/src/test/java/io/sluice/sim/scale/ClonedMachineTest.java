@@ -2,6 +2,13 @@ package io.sluice.sim.scale;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.blob.Bucket;
+import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
+import io.sluice.format.Roll;
+import io.sluice.roll.StoredRoll;
+import io.sluice.sim.SimFibers;
+import io.sluice.sim.SimStore;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -66,6 +73,35 @@ final class ClonedMachineTest {
         assertThat(bothServe(cluster, SAME_HOST))
                 .as("an expected failure. If it is fixed, require false and take it off the known issues")
                 .isTrue();
+    }
+
+    /** A simulation cannot copy a process, so each half of the rule is shown by itself. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void ofTwoRunningCopiesOfAProcessOneWritesTheRollAndTheOtherStops(int seed) {
+        ElectedCluster cluster = lone(seed);
+        ElectedNode node = cluster.controller();
+        for (int writes = 0; writes < 3; writes++) {
+            long version = cluster.roll().version();
+            cluster.await(
+                    "a write of the roll",
+                    34_000,
+                    () -> cluster.roll() != null && cluster.roll().version() > version);
+        }
+        cluster.world.runFor(5_000);
+        assertThat(serves(node)).isTrue();
+
+        SimFibers copy = new SimFibers(cluster.world);
+        SimStore store = new SimStore(cluster.world, cluster.site.bucket(), copy, new SimStore.Faults());
+        Requests requests = new Bucket(copy, _ -> store, Bucket.PART_BYTES).requests(Priority.URGENT, () -> true);
+        Roll last = cluster.roll();
+        Roll next = new Roll(last.epoch(), last.version() + 1, last.entries(), 0, last.orders(), last.office());
+        StoredRoll roll = new StoredRoll(copy);
+        copy.start(() -> roll.replace(requests, roll.read(requests), next));
+        cluster.await("the other's end", 3_000, () -> node.expulsion != null);
+
+        assertThat(node.expulsion).contains("a clone of this machine");
+        assertThat(serves(node)).isFalse();
     }
 
     @ParameterizedTest
