@@ -32,6 +32,17 @@ final class GlobalStateIT {
                     "{'phase_results_processors': [{'score-ranker-processor': {'combination': {'technique': 'rrf'}}}]}"));
 
     @Test
+    void aFeatureThatNoSearchCouldRunFailsItsValidation() {
+        CLUSTER.createIndex("ranked", "{\"settings\": {\"number_of_replicas\": 0}}");
+        TestCluster.Response answer = call("PUT", "/_ltr/_featureset/invalid", """
+                {'featureset': {'features': [{'name': 'a', 'template': {'term': {'_index': 'ranked'}}}]},
+                 'validation': {'index': 'ranked', 'params': {}}}""");
+        call("DELETE", "/ranked", "").ok();
+        assertThat(answer.status()).isEqualTo(400);
+        assertThat(answer.body()).contains("[_index]");
+    }
+
+    @Test
     void aRestoreBringsBackAllThatItIsAskedForOrNothing() {
         CLUSTER.createIndex("items", "{\"settings\": {\"number_of_replicas\": 0}}");
         assertThat(take("early", "{'include_global_state': false}")).isFalse();

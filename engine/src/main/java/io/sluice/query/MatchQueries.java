@@ -1,6 +1,7 @@
 package io.sluice.query;
 
 import io.sluice.json.JsonOptions;
+import io.sluice.query.clause.CombinedWordQuery;
 import io.sluice.query.clause.Queries;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.query.pattern.Fuzziness;
@@ -46,7 +47,11 @@ final class MatchQueries {
         Query words =
                 TextMatcher.read(scope, options, "operator", false, null, 0).combined(fields, text);
         if (fields.boosts().isEmpty()) return MatchNoDocsQuery.INSTANCE;
-        return words == null ? ifNoTerms : MinimumShouldMatch.apply(words, minimum);
+        if (words == null) return ifNoTerms;
+        // Unlike in a match, OpenSearch counts a lone word here too.
+        if (words instanceof CombinedWordQuery && minimum != null && MinimumShouldMatch.required(1, minimum) > 1)
+            return MatchNoDocsQuery.INSTANCE;
+        return MinimumShouldMatch.apply(words, minimum);
     }
 
     private static Query ifNoTerms(JsonOptions options) {

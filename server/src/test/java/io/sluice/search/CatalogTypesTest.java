@@ -365,4 +365,12 @@ final class CatalogTypesTest {
         }
         assertFails(search("{'combined_fields': {'query': 'a', 'fields': ['title', 'tags']}}"), 400, "[tags]");
     }
+
+    @Test
+    void oneWordOfCombinedFieldsDoesNotMeetAMinimumOfTwo() throws IOException {
+        rig.load("{'title': 'oak desk', 'body': 'oak'}");
+        String query = "{'combined_fields': {'query': 'oak', 'fields': ['title', 'body'], 'minimum_should_match': %d}}";
+        assertThat(found(query.formatted(1))).containsExactly("0");
+        assertThat(found(query.formatted(2))).isEmpty();
+    }
 }

@@ -4,12 +4,14 @@ import io.sluice.mapping.analysis.Chain.Filter;
 import io.sluice.mapping.analysis.Chain.Kind;
 import java.lang.Character.UnicodeScript;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.lucene.analysis.Analyzer;
@@ -40,12 +42,14 @@ public final class SpelledForms {
         Chain chain = ((Chain.Built) analyzer).chain();
         Set<String> forms = Set.of(text);
         boolean hasSynonyms = false;
+        AtomicReference<String> current = new AtomicReference<>(text);
         List<Filter> before = new ArrayList<>();
         for (Filter step : chain.filters()) {
             if (step.kind() != Kind.SYNONYMS) {
                 before.add(step);
                 continue;
             }
+            Set<String> added = new HashSet<>();
             Filter asGraph = TokenFilters.other(Objects.requireNonNull(step.onGraph()));
             try (Analyzer head = new Chain(chain.charFilters(), chain.tokenizer(), before, chain.traits())
                             .then(asGraph)
@@ -53,19 +57,24 @@ public final class SpelledForms {
                     Analyzer words = chain.withoutSynonyms().withoutJoining().toAnalyzer()) {
                 Set<String> more = new LinkedHashSet<>();
                 for (String form : forms) {
+                    current.set(form);
                     List<AnalyzedWord> tokens = AnalyzedWord.of(head, form, meter);
-                    hasSynonyms |= tokens.stream().anyMatch(token -> WholeGraph.isSynonym(token.type()));
+                    for (AnalyzedWord token : tokens) if (WholeGraph.isSynonym(token.type())) added.add(token.text());
                     more.addAll(spelledOut(form, tokens, part -> AnalyzedWord.of(words, part, meter)));
                     requireFew(more.size());
                 }
                 forms = more;
             }
+            hasSynonyms |= !added.isEmpty();
+            // The words of a rule have been through the earlier steps once already.
+            before.add(TokenFilters.other(stream -> new VerbatimFilter(stream, current::get, added)));
         }
         if (!hasSynonyms) return List.of();
         List<T> readings = new ArrayList<>();
-        try (Analyzer plain = chain.withoutSynonyms().toAnalyzer()) {
+        try (Analyzer plain = new Chain(chain.charFilters(), chain.tokenizer(), before, chain.traits()).toAnalyzer()) {
             for (String form : forms) {
                 meter.addText(plain, form.length());
+                current.set(form);
                 T read = reading.apply(plain, form);
                 if (read != null) readings.add(read);
             }
@@ -163,7 +172,8 @@ public final class SpelledForms {
         return character == LONG_VOWEL ? UnicodeScript.KATAKANA : UnicodeScript.of(character);
     }
 
-    private static void requireFew(long forms) {
+    /** Throws if a text has too many forms to search each. */
+    public static void requireFew(long forms) {
         if (forms > MOST_FORMS)
             throw new IllegalArgumentException("the text has over " + MOST_FORMS
                     + " combinations of synonyms. Each is searched by itself, since the analyzer has [cjk_bigram] or"

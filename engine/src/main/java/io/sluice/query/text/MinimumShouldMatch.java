@@ -31,7 +31,8 @@ public final class MinimumShouldMatch {
         return required(optional, rule) <= optional;
     }
 
-    static int required(int optional, String rule) {
+    /** How many of so many optional clauses the rule asks for, which may be more than there are. */
+    public static int required(int optional, String rule) {
         if (rule.length() > MAX_LENGTH) throw new IllegalArgumentException("[minimum_should_match] is too long");
         try {
             if (!rule.contains("<")) return amount(optional, rule.trim());

@@ -1,12 +1,14 @@
 package io.sluice.query.text;
 
+import io.sluice.mapping.analysis.SpelledForms;
 import io.sluice.query.clause.Queries;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
@@ -29,14 +31,33 @@ public final class WordRuns {
             return MinimumShouldMatch.apply(query, rule);
         // A run as it is indexed is left out: as one clause it would lower a minimum such as 75%.
         Query usual = spread(bool.clauses(), readings -> readings.usual);
-        int most = bool.clauses().stream()
-                .mapToInt(clause -> unboosted(clause) instanceof Readings readings ? readings.mendedCount() : 0)
-                .max()
-                .orElse(0);
-        List<Query> mended = IntStream.range(0, most)
-                .<Query>mapToObj(number -> spread(bool.clauses(), readings -> readings.mendedOrUsual(number)))
+        List<Query> mended = choicesAmong(bool.clauses()).stream()
+                .<Query>map(choice -> spread(
+                        bool.clauses(), readings -> readings.mendedOrUsual(choice.getOrDefault(readings, 0))))
                 .toList();
         return MinimumShouldMatch.apply(Readings.of(usual, mended, 1, null), rule);
+    }
+
+    /** Each way to take one mended reading of every run that has several, by their numbers. */
+    private List<Map<Readings, Integer>> choicesAmong(List<BooleanClause> clauses) {
+        List<Map<Readings, Integer>> choices = List.of(new IdentityHashMap<>());
+        for (BooleanClause clause : clauses) {
+            if (!runs.contains(clause) || !(unboosted(clause) instanceof Readings run) || run.mendedCount() < 2)
+                continue;
+            // Its usual reading comes last, and may be the only one that has its own words.
+            int count = run.mendedCount() + 1;
+            SpelledForms.requireFew((long) choices.size() * run.mendedCount());
+            List<Map<Readings, Integer>> longer = new ArrayList<>();
+            for (Map<Readings, Integer> choice : choices) {
+                for (int number = 0; number < count; number++) {
+                    Map<Readings, Integer> next = new IdentityHashMap<>(choice);
+                    next.put(run, number);
+                    longer.add(next);
+                }
+            }
+            choices = longer;
+        }
+        return choices;
     }
 
     private BooleanQuery spread(List<BooleanClause> clauses, Function<Readings, Query> reading) {

@@ -267,7 +267,7 @@ public final class RankingEndpoints {
                                 .put("acknowledged", acknowledged)));
     }
 
-    /** Compiles each feature for an index, with some parameters. */
+    /** Compiles each feature for an index, with some parameters. Like a search, it does not give the index's names. */
     private CompletableFuture<Void> validate(FeatureSet features, @Nullable JsonNode validation, RestRequest request) {
         if (validation == null) return CompletableFuture.completedFuture(null);
         JsonOptions options = options(validation, "[validation]");
@@ -278,10 +278,7 @@ public final class RankingEndpoints {
                 .thenAcceptAsync(target -> RequestWork.reportingTo(request.memory()::add, () -> {
                     for (int i = 0; i < features.size(); i++)
                         QueryCompiler.compile(
-                                schemas.of(target.index()),
-                                List.of(index),
-                                features.query(i, params),
-                                System.currentTimeMillis());
+                                schemas.of(target.index()), features.query(i, params), System.currentTimeMillis());
                     return features;
                 }));
     }
