@@ -4,7 +4,7 @@
 
 **How it showed.** A client sends a write to a frozen virtual machine, gives up, and writes a newer one elsewhere. The machine is resumed, the client's kernel sends the old bytes again, and the node takes them for new.
 
-**Cause.** A request's 30 s were counted on the node's own clocks. The primary did turn the first call away as too old. The node then learned the primary's time, and dated the same write anew.
+**Cause.** A request's 30 s were counted on the node's own clocks. A primary that the node had called before did turn the write away as too old. After two minutes or more, the node took that for a wrong guess of the primary's time, and dated the same write anew.
 
 **Fix.** The store's clock goes on, so `StoreClock` sees the freeze in the date of the next reply. A request counts every freeze since its client could first have sent it, which is when its connection was opened or last answered. There is no race: the primary's refusal, or its first answer, shows a time that the node did not expect, and `PrimaryClocks` then reads the store before it dates another call.
 

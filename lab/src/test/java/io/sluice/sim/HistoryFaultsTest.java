@@ -279,14 +279,15 @@ final class HistoryFaultsTest {
 
     @Test
     void whatIsWrittenUnderASlowClockIsKeptForItsRetention() {
-        restartWithClockAhead(-DAY);
+        // The simulation begins in 1970, so the right time is put forward in place of the node's being put back.
+        rig.bucket.clockAheadMillis = DAY;
         retain("1h");
         for (int round = 0; round < 3; round++) {
             writeFor(4);
             rig.world.runFor(40_000);
         }
         List<String> had = chapters();
-        restartWithClockAhead(0);
+        restartWithClockAhead(DAY);
         rig.world.runFor(120_000);
         assertThat(chapters()).isNotEmpty().containsAll(had);
     }

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A signal cannot stop a machine's clocks. To a node it is the same if all others go on by a minute while it stands for a moment. */
+/** A signal cannot stop a machine's clocks. To a node it is the same if all others go on by five minutes while it hears nothing from the store. */
 final class FrozenMachineIT {
     @AutoClose
     static WallClocks clocks;
@@ -67,19 +67,19 @@ final class FrozenMachineIT {
         try (Socket socket = new Socket(
                 InetAddress.getLoopbackAddress(), URI.create(cluster.url(frozen)).getPort())) {
             var answers = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8));
-            assertThat(send(socket, answers, "HEAD /", "")).startsWith("HTTP/1.1 200");
-            cluster.pause(frozen);
-            List.of("store", primary).forEach(name -> clocks.set(name, 60));
+            send(socket, "HEAD /", "");
+            assertThat(statusLineOf(answers)).startsWith("HTTP/1.1 200");
+            // So the write is there before the store has told of the freeze.
+            cluster.storeFaults("{\"clients\": [\"" + frozen + "\"], \"hold\": true}");
+            List.of("store", primary).forEach(name -> clocks.set(name, 300));
             // They read their clocks' files once a second.
             Thread.sleep(2_100);
             write(primary, 3);
-            // So the write is there before the store has told of the freeze.
-            cluster.storeFaults("{\"clients\": [\"" + frozen + "\"], \"latencyMs\": 1500}");
-            cluster.resume(frozen);
-
-            assertThat(send(socket, answers, "PUT /items/_doc/1", "{\"price\": 2}"))
-                    .startsWith("HTTP/1.1 503");
+            send(socket, "PUT /items/_doc/1", "{\"price\": 2}");
+            Thread.sleep(1_000);
             cluster.storeFaults("{}");
+
+            assertThat(statusLineOf(answers)).startsWith("HTTP/1.1 503");
         }
         assertThat(cluster.callOn(primary, "GET", "/items/_source/1", "")
                         .ok()
@@ -94,12 +94,15 @@ final class FrozenMachineIT {
                 .ok());
     }
 
-    /** Returns the answer's first line, and reads its other headers. */
-    private static String send(Socket socket, BufferedReader answers, String start, String body) throws IOException {
+    private static void send(Socket socket, String start, String body) throws IOException {
         socket.getOutputStream()
                 .write((start + " HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\nContent-Length: "
                                 + body.length() + "\r\n\r\n" + body)
                         .getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** It reads the other headers too. */
+    private static String statusLineOf(BufferedReader answers) {
         return answers.lines().takeWhile(line -> !line.isEmpty()).toList().getFirst();
     }
 }
