@@ -35,7 +35,7 @@ Shingles without unigrams, and `cjk_bigram`, make terms that depend on which syn
 
 At first every form counted. 700 random shops then showed the old faults again: a synonym that had lost its last word, and a stop word that did not ask for its synonym. Both are left out now.
 
-A synonym's words pass the earlier filters a second time, which a stemmer that is not idempotent could spoil. In a query string with a minimum, two runs of words take their forms in step, and not in every combination.
+A synonym's words passed the earlier filters a second time, and two runs of a query string took their forms in step. [Both missed documents](bugs/joined-synonyms-missed-forms.md).
 
 At indexing, such a chain stores pairs of words from different synonyms, and loses the document's own. No candidates can be named from those, so a new index refuses the analyzer, and an old one keeps the issue. `cjk_bigram` passes other scripts through, so it counts only if a rule has CJK characters. Without those it now has an untangled form too.
 

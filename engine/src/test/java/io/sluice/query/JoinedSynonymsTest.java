@@ -30,8 +30,7 @@ class JoinedSynonymsTest {
                 .toList());
         assertThat(index.search(json("""
                 {'query_string': {'query': 'big tv \\"and red\\" red sofa', 'default_field': 'title',
-                  'minimum_should_match': '100%'}}""")))
-                .hasSize(9);
+                  'minimum_should_match': '100%'}}"""))).hasSize(9);
     }
 
     private static MemoryIndex indexOf(List<String> titles) {
@@ -42,6 +41,7 @@ class JoinedSynonymsTest {
                  'analyzer': {'default': {'tokenizer': 'standard', 'filter': ['porter_stem', 'pairs']},
                    'default_search': {'tokenizer': 'standard', 'filter': ['porter_stem', 'same', 'pairs']}}}}"""), json("{'properties': {'title': {'type': 'text'}}}"));
         return new MemoryIndex(
-                schema, titles.stream().map(title -> json("{'title': '" + title + "'}")).toList());
+                schema,
+                titles.stream().map(title -> json("{'title': '" + title + "'}")).toList());
     }
 }

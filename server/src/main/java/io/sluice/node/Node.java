@@ -141,7 +141,8 @@ final class Node {
                 ledger,
                 security);
 
-        BlobStore urgent = new S3BlobStore(store).tellingTime(Clock.SYSTEM.wallReadings().store());
+        BlobStore urgent =
+                new S3BlobStore(store).tellingTime(Clock.SYSTEM.wallReadings().store());
         BlobStore bulk = new S3BlobStore(store);
         // Moving merged segments takes a core for each few hundred MB/s, and no search or write waits for it.
         DownloadBrake brake =

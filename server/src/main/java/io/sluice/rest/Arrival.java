@@ -68,8 +68,8 @@ public final class Arrival {
         boolean doubtful = (silent < 0 || trace.unreadMillis() > LoopStalls.LEAST_MILLIS) && trace.isClosing();
         long waited = doubtful ? Math.max(known, sinceReadMillis() + trace.unreadMillis()) : known;
         // A suspension may show both on the wall clock and as a freeze.
-        spentMillis = () -> Math.max(
-                waited + read.ageMillis(), trace.frozenMillis() + Clock.SYSTEM.millis() - read.millis());
+        spentMillis =
+                () -> Math.max(waited + read.ageMillis(), trace.frozenMillis() + Clock.SYSTEM.millis() - read.millis());
     }
 
     /** If so, its {@link #age} is right only once whatever lay behind it in its socket has been read too. */

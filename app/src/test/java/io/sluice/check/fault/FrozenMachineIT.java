@@ -65,7 +65,8 @@ final class FrozenMachineIT {
         if (knowsThePrimarysClock) write(frozen, 1);
 
         try (Socket socket = new Socket(
-                InetAddress.getLoopbackAddress(), URI.create(cluster.url(frozen)).getPort())) {
+                InetAddress.getLoopbackAddress(),
+                URI.create(cluster.url(frozen)).getPort())) {
             var answers = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8));
             send(socket, "HEAD /", "");
             assertThat(statusLineOf(answers)).startsWith("HTTP/1.1 200");

@@ -32,8 +32,8 @@ public final class WordRuns {
         // A run as it is indexed is left out: as one clause it would lower a minimum such as 75%.
         Query usual = spread(bool.clauses(), readings -> readings.usual);
         List<Query> mended = choicesAmong(bool.clauses()).stream()
-                .<Query>map(choice -> spread(
-                        bool.clauses(), readings -> readings.mendedOrUsual(choice.getOrDefault(readings, 0))))
+                .<Query>map(choice ->
+                        spread(bool.clauses(), readings -> readings.mendedOrUsual(choice.getOrDefault(readings, 0))))
                 .toList();
         return MinimumShouldMatch.apply(Readings.of(usual, mended, 1, null), rule);
     }
