@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.lucene.search.BooleanClause;
@@ -39,18 +38,18 @@ public final class WordRuns {
     }
 
     /** Each way to take one mended reading of every run that has several, by their numbers. */
-    private List<Map<Readings, Integer>> choicesAmong(List<BooleanClause> clauses) {
-        List<Map<Readings, Integer>> choices = List.of(new IdentityHashMap<>());
+    private List<IdentityHashMap<Readings, Integer>> choicesAmong(List<BooleanClause> clauses) {
+        List<IdentityHashMap<Readings, Integer>> choices = List.of(new IdentityHashMap<>());
         for (BooleanClause clause : clauses) {
             if (!runs.contains(clause) || !(unboosted(clause) instanceof Readings run) || run.mendedCount() < 2)
                 continue;
             // Its usual reading comes last, and may be the only one that has its own words.
             int count = run.mendedCount() + 1;
             SpelledForms.requireFew((long) choices.size() * run.mendedCount());
-            List<Map<Readings, Integer>> longer = new ArrayList<>();
-            for (Map<Readings, Integer> choice : choices) {
+            List<IdentityHashMap<Readings, Integer>> longer = new ArrayList<>();
+            for (IdentityHashMap<Readings, Integer> choice : choices) {
                 for (int number = 0; number < count; number++) {
-                    Map<Readings, Integer> next = new IdentityHashMap<>(choice);
+                    IdentityHashMap<Readings, Integer> next = new IdentityHashMap<>(choice);
                     next.put(run, number);
                     longer.add(next);
                 }
