@@ -3,6 +3,37 @@
 Three things were unexplained: replicas stayed 30 points busier after a zone's return, a node with nothing to replay kept searches waiting for over 10 s, and its first searches cost ten to twenty times the warm CPU.
 All figures are from nine cores of a virtual Ice Lake whose other cores were busy, at a load average of 15 to 60. Equal runs differed by up to half.
 
+## Thirty points after a zone's return
+
+`sluice bench sale-day --nodes 8 --node-cores 1 --seed 8317 --warm-up 80s --duration 20s --rows zone` showed it again: 59% before, and 83, 80, 76, 75 and 71% in the return's spells, at 622 searches a second. Each thread's CPU was read from the kernel every 10 s.
+
+| % of a core | All | C2 | C1 | Searching | The network |
+|---|---|---|---|---|---|
+| A surviving replica, before the loss | 48 to 52 | 9 to 12 | 2 | 12 | 14 to 15 |
+| The same, 30 to 90 s after the others' start | 43 to 60 | 5 to 11 | 1 | 15 to 19 | 12 to 19 |
+| A returned one, in its minute of warming | 95 to 100 | 7, rising to 35 | 21, falling to 9 | 16 to 18 | 17 to 20 |
+| The same, in the 20 s after it was let in | 97 to 98 | 35 to 38 | 4 to 5 | 17 to 18 | 22 |
+
+**It is a mean of two kinds of node.** The survivors are as busy as before, and the returned ones fill their core with compiling and warming up. The row ends one spell after they are ready, so its spells are that warm-up.
+We had suspected deoptimized code, lost batching, hedges or moved primaries, and none is needed to explain it. In a later run a returned node deoptimized 88 methods as it was let in, and 11 to 37 in other stretches of 5 s.
+
+The harm was elsewhere. Each node ran into the limit of 60 s with only 400 to 1,000 past searches replayed, and so came in cold: for 2 s, searches took up to 720 ms. The scratch rehearsal took most of the warming's share, and filled the compiler's queue with its own paths.
+So beside a replay it now rests ten times as long as it ran. One cluster then lost and regained its zone four times, in spells of 10 s, with the vector loops' change below in all four.
+
+| | Twice before | Twice after |
+|---|---|---|
+| Past searches replayed in the minute | 628 to 974 | 2,323 to 3,277 |
+| The returned nodes in the half minute after they were let in, % of a core | 79; 87 | 75; 68 |
+| Of that, searching and the network | 28; 30 | 24; 20 |
+| The replicas in the return's last spell, % busy, and before the loss | 63 and 59; 70 and 48 | 55 and 54; 54 and 45 |
+| The search box's worst p99.9 in a spell, ms | 430; 284 | 273; 265 |
+
+Every spell of all four had 99.9% within 500 ms. The turns did not alternate, and the survivors grew warmer meanwhile, so only the first row is sure.
+**What stands in the way** is 35 to 40 s of optimizing for each process. On one core that outlasts the minute, at a priority below searches.
+
+On 32 machines of eight cores with shards of 31M listings, a returned node took 10 s to start, 9 s to catch up, 10 s to build columns on all its cores, and up to 12 s more until its replay was quick. While catching up it used one core, since the rehearsal ended 9 s after the start.
+It now goes on until a copy is due, so that it need not share the cores with the builds. That was not timed.
+
 ## The waits of 10 s
 
 One node had 5M listings in one shard, no sample of past searches, and three or four cores. `sluice bench search-box --one-of 400 --most-waiting 32` or `48` sent it more than it could take from the first moment, as `bench/real-shard` does.

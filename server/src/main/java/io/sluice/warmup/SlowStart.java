@@ -98,6 +98,11 @@ public final class SlowStart {
         return !warm && copies.stream().anyMatch(copy -> copy.keepsUp() && copy.service() == Service.WAITING);
     }
 
+    /** Whether the process is cold, and none of its copies has searches or writes yet. So it is before it knows of any. */
+    boolean isOnlyCatchingUp() {
+        return !warm && copies.stream().allMatch(copy -> copy.service() == Service.WAITING);
+    }
+
     boolean has(Service service) {
         return copies.stream().anyMatch(copy -> copy.service() == service);
     }

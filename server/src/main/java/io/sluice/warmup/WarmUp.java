@@ -97,7 +97,7 @@ public final class WarmUp {
         Thread.ofPlatform().name("warm-up").daemon().start(() -> {
             try {
                 open(plan);
-                while (startsWithCoresToSpare()
+                while ((startsWithCoresToSpare() || catchesUpWithCoresToSpare())
                         && rounds.areLeft()
                         && slowStart.awaitDue(0).isEmpty()) rehearseAll(FEW_SEARCHES);
                 tend(attached.join());
@@ -272,15 +272,31 @@ public final class WarmUp {
             if (hasCoresToSpare && replay.isQuick() && CacheBuilders.SHARED.areIdle()) return;
             if (!building && !replay.isRunning()) replayAwaited = false;
             if (!slowStart.isWarm() && hasNoWorkYet() && rounds.areLeft()) {
-                CompilersTurn turn = new CompilersTurn();
-                rehearseAll(replay.isRunning() ? FEW_SEARCHES : SEARCHES);
-                turn.restWhile(this::leavesCompilersTheirTurn);
+                if (replay.isRunning()) rehearseBesideReplay();
+                else rehearseInsteadOfReplay();
                 continue;
             }
             // Left until the compilers are idle, the writes would set them to work again under a full load.
             if (!replay.isRunning()) rehearseWritesIfRested();
             Thread.sleep(NAP);
         }
+    }
+
+    /** Each method that only a scratch shard calls would take the compiler's time from those that real searches need. */
+    private void rehearseBesideReplay() throws InterruptedException {
+        long startMillis = uptimeMillis();
+        if (startMillis < restEndMillis) {
+            Thread.sleep(NAP);
+            return;
+        }
+        rehearseAll(FEW_SEARCHES);
+        restEndMillis = uptimeMillis() + REST_FACTOR * (uptimeMillis() - startMillis);
+    }
+
+    private void rehearseInsteadOfReplay() {
+        CompilersTurn turn = new CompilersTurn();
+        rehearseAll(SEARCHES);
+        turn.restWhile(this::leavesCompilersTheirTurn);
     }
 
     /** Other copies have its searches. Or nobody searches it so far, and it is starting, or has only replicas as during a first load. */
@@ -302,6 +318,11 @@ public final class WarmUp {
     /** A restart keeps one core busy, and then waits for the controller. */
     private boolean startsWithCoresToSpare() {
         return rehearsesBesideItsStart && mayBeUnready();
+    }
+
+    /** That mostly waits for the store. */
+    private boolean catchesUpWithCoresToSpare() {
+        return rehearsesBesideItsStart && !stopped && slowStart.isOnlyCatchingUp();
     }
 
     private boolean mayBeUnready() {

@@ -53,6 +53,18 @@ final class SlowStartTest {
     }
 
     @Test
+    void aColdNodeOnlyCatchesUpUntilSomeCopyHasWork() {
+        assertThat(start.isOnlyCatchingUp()).isTrue();
+        observe(0, loading(FIRST), loading(SECOND));
+        assertThat(start.isOnlyCatchingUp()).isTrue();
+        observe(1, loading(FIRST), new OwnCopy(SECOND, true, Service.PRIMARY, 0));
+        assertThat(start.isOnlyCatchingUp()).isFalse();
+        start.onWarmed(Set.of(SECOND));
+        observe(2, loading(FIRST));
+        assertThat(start.isOnlyCatchingUp()).isFalse();
+    }
+
+    @Test
     void catchingUpComesFirstForAWhile() throws InterruptedException {
         observe(0, waiting(FIRST), loading(SECOND));
         assertThat(start.awaitDue(0)).isEmpty();
