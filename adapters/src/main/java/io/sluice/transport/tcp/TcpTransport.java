@@ -33,16 +33,19 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link Transport} over TCP. Writes and searches run on the HTTP server's event loops. The control lane has a thread of
- * its own, so that a busy node does not look dead.
+ * The {@link Transport} over TCP. Searches run on the HTTP server's event loops. The control lane has a thread of its own, so that a
+ * busy node does not look dead. So have writes: in a crowd of searches a round of those loops takes 30 ms or more, and a call needs six.
  */
 public final class TcpTransport implements Transport, AutoCloseable {
+    private static final int WRITE_LOOPS = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+
     private record Route(String node, Lane lane) {}
 
     private final String localNode;
     private final AddressBook addresses;
     private final @Nullable MutualTls tls;
     private final EventLoopGroup controlLoop;
+    private final EventLoopGroup writeLoops;
     private final Handlers handlers = new Handlers();
     private final List<Wiring> lanes;
     private final Map<Route, Link> links = new ConcurrentHashMap<>();
@@ -74,13 +77,21 @@ public final class TcpTransport implements Transport, AutoCloseable {
         var sockets = VertxInternals.sockets(vertx);
         this.controlLoop = new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("transport-control", true), sockets.ioHandlerFactory());
+        this.writeLoops = new MultiThreadIoEventLoopGroup(
+                WRITE_LOOPS, new DefaultThreadFactory("transport-write", true), sockets.ioHandlerFactory());
+        // A thread that starts with its first call would inherit that caller's priority.
+        writeLoops.forEach(loop -> loop.execute(() -> {}));
         EventLoopGroup sharedLoops = VertxInternals.eventLoops(vertx);
         this.lanes = Stream.of(Lane.values())
                 .map(lane -> new Wiring(
                         localNode,
                         bind.getAddress(),
                         lane,
-                        lane == Lane.CONTROL ? controlLoop : sharedLoops,
+                        switch (lane) {
+ case CONTROL -> controlLoop;
+ case WRITE -> writeLoops;
+ case SEARCH -> sharedLoops;
+ },
                         sockets.channelFactory(false),
                         new LaneBytes(),
                         memory,
@@ -138,6 +149,11 @@ public final class TcpTransport implements Transport, AutoCloseable {
         listener.close().awaitUninterruptibly();
         links.values().forEach(Link::close);
         accepted.forEach(Channel::close);
+        stopLoops();
+    }
+
+    private void stopLoops() {
+        writeLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         controlLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
@@ -158,7 +174,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
                 .bind(bind)
                 .awaitUninterruptibly();
         if (bound.isSuccess()) return bound.channel();
-        controlLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        stopLoops();
         throw new IllegalStateException(
                 "cannot listen for other nodes on " + bind.getHostString() + ":" + bind.getPort() + ": "
                         + bound.cause().getMessage(),

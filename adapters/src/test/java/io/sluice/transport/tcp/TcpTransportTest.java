@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.http.VertxInternals;
 import io.sluice.http.Vertxes;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
@@ -81,6 +82,19 @@ class TcpTransportTest {
         assertThat(matches).allMatch(CompletableFuture::join);
         assertThat(a.bytesSent(Lane.SEARCH)).isGreaterThan(8 << 20);
         assertThat(a.bytesSent(Lane.WRITE)).isZero();
+    }
+
+    @Test
+    void aWriteWaitsForNoLoopThatSearchesUse() {
+        Action write = new Action("write", Lane.WRITE);
+        b.register(write, (_, request) -> CompletableFuture.completedFuture(request));
+        CompletableFuture<Void> crowdGone = new CompletableFuture<>();
+        VertxInternals.eventLoops(vertx).forEach(loop -> loop.execute(crowdGone::join));
+        try {
+            assertThat(a.call("b", write, HELLO, PATIENCE)).succeedsWithin(PATIENCE).isEqualTo(HELLO);
+        } finally {
+            crowdGone.complete(null);
+        }
     }
 
     /** Threads write to the socket themselves, and take turns with its loop when a frame is large or the kernel is full. */
