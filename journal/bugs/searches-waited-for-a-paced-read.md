@@ -8,6 +8,8 @@
 
 The pause stays for a node that the others may not know of, which must read for every request, and for a name that is missing.
 
-**Cost.** With no controller, a request for a missing index may take two reads. Under steady searches there are half as many reads as before.
+**A second stall.** On 32 machines searches stalled again 3 s later, when every node joined the new controller. A join voided the lease, so all of them waited for a read, and the store refused 68 of that second's requests. Now a join leaves the lease as it is, and a node that is searched [renews it ahead](../failing-over-under-load.md#the-controllers-death).
 
-**Test.** `FootingTest`, in the simulator: no search waits longer than one read, and each sees every change that is older than the lease.
+**Cost.** With no controller, a request for a missing index may take two reads, and a node that is searched reads once a second, where it read up to twice in 1.5 s.
+
+**Test.** `FootingTest`, in the simulator: no search waits longer than one read, and each sees every change that is older than the lease. `ZoneFailoverTest`: no search waits at all while the controller is replaced.

@@ -11,6 +11,7 @@ import io.sluice.format.Keys;
 import io.sluice.format.Stored;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
+import io.sluice.runtime.SafetyTimes;
 import io.sluice.runtime.Signal;
 import io.sluice.shard.Freshness;
 import java.util.List;
@@ -51,6 +52,7 @@ public final class BucketCatalog {
     private volatile Catalog current;
     private volatile Moment provenAt;
     private volatile @Nullable Moment readingSince;
+    private volatile boolean capMayBeLow;
     /** The newest object that this node has read or written. Another node may have told it of a newer catalog. */
     private Stored<CatalogObject> lastSeen;
 
@@ -131,6 +133,9 @@ public final class BucketCatalog {
             nextRead = new CompletableFuture<>();
             hurried = new CompletableFuture<>();
             readingSince = Moment.now(fibers);
+            // Not within a run of reads: the refusals that a lost controller brings about say nothing of the cap.
+            if (provenAt.ageMillis() > 2 * SafetyTimes.CATALOG_LEASE)
+                capMayBeLow = bucket.budget().wasRefusedLately();
             try {
                 long known = current.version();
                 read(bucket.requests(Priority.URGENT, () -> true));
@@ -151,6 +156,11 @@ public final class BucketCatalog {
     /** Lets the next read go without the pause that throttling puts before it. For fibers only. */
     void hurryOnce() {
         hurried.complete(true);
+    }
+
+    /** Asks for a read that nobody waits for yet. Under a low cap an election needs those requests. Any thread may call it. */
+    void readIfOlderThan(long millis) {
+        if (readingSince == null && !capMayBeLow && provenAt.ageMillis() >= millis) readAsked.raise();
     }
 
     /** See {@link CatalogService#renew}. For fibers only. */

@@ -40,6 +40,9 @@ public interface CatalogService {
         return 0;
     }
 
+    /** A request goes by the cached catalog. If the next ones may need a lease, that is renewed now, so that none waits for it. */
+    default void renewAhead() {}
+
     /** False if another node may have become a live member without this one hearing of it. No change is acknowledged then. */
     default boolean knowsMembers() {
         return true;

@@ -92,7 +92,10 @@ public final class RecentCatalog {
         boolean told = catalogs.hearsOfChanges();
         long leaseMillis = Math.max(catalogs.leaseMillis(), acceptedAgeMillis);
         long ageMillis = catalogs.freshness().ageMillis();
-        return told ? ageMillis <= Math.max(SafetyTimes.CATALOG_MAX_AGE, acceptedAgeMillis) : ageMillis < leaseMillis;
+        boolean recent =
+                told ? ageMillis <= Math.max(SafetyTimes.CATALOG_MAX_AGE, acceptedAgeMillis) : ageMillis < leaseMillis;
+        if (recent && acceptedAgeMillis == 0) catalogs.renewAhead();
+        return recent;
     }
 
     /** The catalog that this node has, however old. */

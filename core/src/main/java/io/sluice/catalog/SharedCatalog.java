@@ -49,6 +49,9 @@ public final class SharedCatalog implements CatalogService {
     /** An absent node is usually down and refuses at once. One that is silent must not hold up every change for long. */
     private static final long ABSENT_PATIENCE_MILLIS = 500;
 
+    /** The rest of the lease is for the read. All nodes lose a controller at once, so the store may refuse its first tries. */
+    private static final long RENEWED_AT_MILLIS = SafetyTimes.CATALOG_LEASE * 2 / 3;
+
     private static final long FIRST_RETRY_MILLIS = 50;
     private static final long RETRY_MILLIS = 1_000;
 
@@ -63,8 +66,13 @@ public final class SharedCatalog implements CatalogService {
         /** Whether the controller has vouched for it within the lease. */
         boolean isLiveMember();
 
-        /** Whether it is taken to be in the others' audience, live or absent. */
-        boolean isKnown();
+        /** For how long it has been in the others' audience without a break, live or absent. It is 0 if it may not be. */
+        long knownMillis();
+
+        /** Whether the controller's next word is overdue, so that it may soon be no live member. */
+        default boolean missesController() {
+            return false;
+        }
 
         /** See {@link CatalogService#knowsMembers}. */
         boolean knowsMembers();
@@ -98,9 +106,6 @@ public final class SharedCatalog implements CatalogService {
     private final Consumer<List<ShardId>> retirement;
     private final NewNames newNames;
     private final AtomicLong joins = new AtomicLong();
-
-    /** When it was first seen to be {@linkplain Footing#isKnown known}, since it last joined or was not. */
-    private final AtomicLong knownSince = new AtomicLong(Long.MAX_VALUE);
 
     /** The latest of those joins after which the catalog has been read. */
     private volatile long caughtUp = -1;
@@ -173,13 +178,14 @@ public final class SharedCatalog implements CatalogService {
     @Override
     public long leaseMillis() {
         Footing known = footing;
-        long now = fibers.millis();
-        if (known == null || !known.isKnown()) {
-            knownSince.set(Long.MAX_VALUE);
-            return 0;
-        }
         // A change that was acknowledged before the others knew of this node has waited for no read of its own.
-        return Math.clamp(now - knownSince.accumulateAndGet(now, Math::min), 0, SafetyTimes.CATALOG_LEASE);
+        return known == null ? 0 : Math.min(known.knownMillis(), SafetyTimes.CATALOG_LEASE);
+    }
+
+    @Override
+    public void renewAhead() {
+        Footing known = footing;
+        if (known != null && (known.missesController() || !hearsOfChanges())) stored.readIfOlderThan(RENEWED_AT_MILLIS);
     }
 
     @Override
@@ -209,7 +215,6 @@ public final class SharedCatalog implements CatalogService {
 
     /** This node has become a live member, for the first time or again, and may have missed changes. */
     public void onJoined() {
-        knownSince.set(Long.MAX_VALUE);
         long join = joins.incrementAndGet();
         fibers.start(() -> catchUp(join));
         fibers.start(() -> catchUpThroughOthers(join));
@@ -241,7 +246,7 @@ public final class SharedCatalog implements CatalogService {
     }
 
     private void catchUp(long join) {
-        // Its requests wait until it has caught up, and each change of controller brings every node here.
+        // Its requests may wait until it has caught up, and each change of controller brings every node here.
         stored.hurryOnce();
         while (joins.get() == join) {
             try {

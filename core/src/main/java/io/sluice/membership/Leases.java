@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * Its layout cannot say: a node that is paused or cut off never gets the one that counts it out. Any thread may ask.
  */
 public final class Leases implements SharedCatalog.Footing {
+    /** A controller that works is never silent for so long, and no successor can be in office yet. */
+    private static final long CONTROLLER_OVERDUE_MILLIS = MembershipTimes.LONGEST_PROBE_GAP + 3 * MembershipTimes.TICK;
+
     /** What the roll said of this process at some instant after {@code at}. */
     private record Word(Moment at, boolean named, boolean alive, boolean contested) {
         boolean isSole() {
@@ -26,6 +29,8 @@ public final class Leases implements SharedCatalog.Footing {
     private volatile @Nullable Moment soleAt;
     private volatile long soleSince;
     private volatile @Nullable Moment vouchedAt;
+    private volatile long vouchHeardAt;
+    private volatile long knownSince;
     private volatile boolean aliveWhenVouched;
     private volatile boolean wasVouchedFor;
     private volatile boolean revoked;
@@ -45,9 +50,18 @@ public final class Leases implements SharedCatalog.Footing {
     }
 
     /** Whether changes that miss it wait out a read of the catalog. A controller that vouched has seen to that, and so does every later one. */
-    @Override
     public boolean isKnown() {
         return wasVouchedFor && holdsItsName();
+    }
+
+    @Override
+    public long knownMillis() {
+        return isKnown() ? node.now() - knownSince : 0;
+    }
+
+    @Override
+    public boolean missesController() {
+        return node.now() - vouchHeardAt > CONTROLLER_OVERDUE_MILLIS;
     }
 
     @Override
@@ -121,6 +135,7 @@ public final class Leases implements SharedCatalog.Footing {
         if (note(new Word(answeredAt, true, alive, vouch.contested()))) wasVouchedFor = true;
         aliveWhenVouched = alive;
         vouchedAt = answeredAt;
+        vouchHeardAt = node.now();
     }
 
     /** A successor that every node has answered need not wait for the words of the last controller to run out. */
@@ -167,6 +182,8 @@ public final class Leases implements SharedCatalog.Footing {
     private boolean note(Word next) {
         Word last = word;
         if (last != null && next.at().millis() < last.at().millis()) return false;
+        // Before anything that makes it known, since other threads ask.
+        if (!isKnown()) knownSince = node.now();
         if (next.isSole()) {
             // A process is let in again only once it has read that it is out, so a mere lapse hides no other.
             if ((last == null || !last.isSole()) && soleForMillis() < 0) soleSince = node.now();

@@ -88,10 +88,10 @@ public final class TcpTransport implements Transport, AutoCloseable {
                         bind.getAddress(),
                         lane,
                         switch (lane) {
- case CONTROL -> controlLoop;
- case WRITE -> writeLoops;
- case SEARCH -> sharedLoops;
- },
+                            case CONTROL -> controlLoop;
+                            case WRITE -> writeLoops;
+                            case SEARCH -> sharedLoops;
+                        },
                         sockets.channelFactory(false),
                         new LaneBytes(),
                         memory,

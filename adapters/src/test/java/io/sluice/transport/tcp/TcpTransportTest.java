@@ -91,7 +91,9 @@ class TcpTransportTest {
         CompletableFuture<Void> crowdGone = new CompletableFuture<>();
         VertxInternals.eventLoops(vertx).forEach(loop -> loop.execute(crowdGone::join));
         try {
-            assertThat(a.call("b", write, HELLO, PATIENCE)).succeedsWithin(PATIENCE).isEqualTo(HELLO);
+            assertThat(a.call("b", write, HELLO, PATIENCE))
+                    .succeedsWithin(PATIENCE)
+                    .isEqualTo(HELLO);
         } finally {
             crowdGone.complete(null);
         }

@@ -3,6 +3,7 @@ package io.sluice.sim.scale;
 import io.sluice.blob.Bucket;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.RecentCatalog;
 import io.sluice.catalog.SharedCatalog;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
@@ -69,11 +70,14 @@ final class ElectedNode implements MemberHost {
             catalog.standOn(leases());
             catalog.suspectTwinWhile(leases()::mayHaveStrays);
             member.start();
+            RecentCatalog recent = new RecentCatalog(catalog);
             sized.fibers.start(() -> {
                 while (true) {
                     sized.fibers.sleep(REQUEST_EVERY_MILLIS);
-                    if (searched.getAsBoolean() && member.isMember() && !trustsCatalog())
-                        sized.fibers.waitFor(catalog.refresh(), Fibers.FOREVER);
+                    if (!searched.getAsBoolean() || !member.isMember() || recent.needsNoRead()) continue;
+                    sized.fibers.waitFor(
+                            catalog.leaseMillis() > 0 ? catalog.renew(recent::needsNoRead) : catalog.refresh(),
+                            Fibers.FOREVER);
                 }
             });
         });
