@@ -46,8 +46,9 @@ class JoinedWordsTest {
 
     private static MemoryIndex index(String indexing, String searching, int gap, List<List<String>> titles) {
         ObjectNode analysis = json("""
-                {'filter': {'same': {'type': 'synonym_graph', 'synonyms': ['%s']},
-                   'plain': {'type': 'synonym', 'synonyms': ['%<s']},
+                {'filter': {'same': {'type': 'synonym_graph', 'synonyms': ['%s', 'workbench, oak tables', 'tables, desk']},
+                   'other': {'type': 'synonym_graph', 'synonyms': ['tables, desk']},
+                   'plain': {'type': 'synonym', 'synonyms': ['%<s', 'workbench, oak tables', 'tables, desk']},
                    'parts': {'type': 'dictionary_decompounder', 'word_list': ['oak', 'stand']}},
                  'analyzer': {'default': {'tokenizer': 'whitespace', 'filter': ['%s']},
                    'default_search': {'tokenizer': 'whitespace', 'filter': ['%s']}}}""".formatted(
@@ -175,6 +176,21 @@ class JoinedWordsTest {
                 clause("match_phrase_prefix", "title", object("query", text, "slop", slop)),
                 clause("query_string", "query", '"' + text + "\"~" + slop, "type", "cross_fields")))
             assertThat(index.search(query)).as("%s", query).containsOnlyKeys("d0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"stop same, stop same", "stop same flatten_graph, stop same", "stop same kstem, stop same kstem", "stop plain, stop same", "stop other, stop same"})
+    void soDoesTheSynonymOfAMatch(String indexing, String searching) throws IOException {
+        MemoryIndex index = index(
+                indexing,
+                searching,
+                100,
+                List.of(List.of("oak tables"), List.of("workbench"), List.of("oak for desk"), List.of("oak desk")));
+        for (ObjectNode query : List.of(
+                clause("match", "title", "workbench"),
+                clause("match", "title", object("query", "workbench", "minimum_should_match", 1)),
+                clause("multi_match", "query", "workbench", "fields", List.of("title", "body"), "type", "cross_fields")))
+            assertThat(index.search(query)).as("%s", query).containsOnlyKeys("d0", "d1", "d3");
     }
 
     @Test

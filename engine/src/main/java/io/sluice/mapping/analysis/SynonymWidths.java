@@ -3,7 +3,9 @@ package io.sluice.mapping.analysis;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.lucene.analysis.synonym.SynonymMap;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRef;
@@ -20,7 +22,7 @@ final class SynonymWidths {
 
     private static final int MAX_SLOTS = 1 << 20;
 
-    private record Table(char[] widths, int widest) {}
+    private record Table(char[] widths, int widest, BitSet shared) {}
 
     private final SynonymMap rules;
     private final int slots;
@@ -34,6 +36,11 @@ final class SynonymWidths {
     /** It is 0 if no rule has the word, and 1 if its rules have only single words. */
     int of(String word) {
         return table().widths()[slotOf(word)];
+    }
+
+    /** Whether it may be in several rules. */
+    boolean isShared(String word) {
+        return table().shared().get(slotOf(word));
     }
 
     int widest() {
@@ -57,6 +64,8 @@ final class SynonymWidths {
     private Table compute() {
         char[] widths = new char[slots];
         int widest = 0;
+        int[] ruleHashes = new int[slots];
+        var shared = new BitSet();
         try {
             var entries = new IntsRefFSTEnum<BytesRef>(rules.fst);
             for (IntsRefFSTEnum.InputOutput<BytesRef> entry; (entry = entries.next()) != null; ) {
@@ -66,13 +75,19 @@ final class SynonymWidths {
                 int words = forms.stream().mapToInt(List::size).sum();
                 char width = (char) (words == forms.size() ? 1 : Math.min(words, Character.MAX_VALUE));
                 widest = Math.max(widest, width);
+                int rule = Set.copyOf(forms).hashCode();
                 for (List<String> form : forms) {
-                    for (String word : form) widths[slotOf(word)] = (char) Math.max(widths[slotOf(word)], width);
+                    for (String word : form) {
+                        int slot = slotOf(word);
+                        if (widths[slot] > 0 && ruleHashes[slot] != rule) shared.set(slot);
+                        ruleHashes[slot] = rule;
+                        widths[slot] = (char) Math.max(widths[slot], width);
+                    }
                 }
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return new Table(widths, widest);
+        return new Table(widths, widest, shared);
     }
 }

@@ -72,6 +72,16 @@ public final class Untangled {
                 && graphOf(Objects.requireNonNull(of(indexing)), phrase, meter).widestSynonym(otherWords) > 0;
     }
 
+    /** Whether anything but one rule can move a word of some form of the text. The analyzer must have an untangled form. */
+    public static boolean sharesWords(Analyzer indexing, String text, AnalysisMeter meter) {
+        return (indexing instanceof Chain.Built custom
+                        && custom.chain().filters().stream()
+                                        .filter(Untangled::movesWords)
+                                        .count()
+                                > 1)
+                || graphOf(Objects.requireNonNull(of(indexing)), text, meter).sharesWords();
+    }
+
     /** Whether it can bring any two words closer that have dropped ones between them. {@code flatten_graph} narrows such a gap. */
     public static boolean narrowsGaps(Analyzer indexing) {
         return followsDropping(

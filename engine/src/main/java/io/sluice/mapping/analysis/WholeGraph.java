@@ -57,6 +57,13 @@ public final class WholeGraph {
         return widest;
     }
 
+    /** Whether a word of the text, or of its synonyms, may be in several rules. */
+    boolean sharesWords() {
+        return expansions.stream()
+                .anyMatch(list -> list.tokens().stream()
+                        .anyMatch(token -> token.word() != null && list.widths().isShared(token.word())));
+    }
+
     static void onSynonyms(SynonymWidths widths, List<SynonymPaths.Token> tokens) {
         WANTED.get().expansions.add(new Expansion(widths, tokens));
     }

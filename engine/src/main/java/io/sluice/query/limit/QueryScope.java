@@ -167,6 +167,7 @@ public final class QueryScope {
 
     /** Builds the query of a {@code FurtherReading}, whose clauses are counted apart. */
     public <T extends @Nullable Query> T further(Supplier<T> reading) {
+        if (inFurtherReading) return reading.get();
         int before = lists();
         inFurtherReading = true;
         try {

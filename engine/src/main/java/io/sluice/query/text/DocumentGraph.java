@@ -71,6 +71,26 @@ final class DocumentGraph {
         return insideASynonym.get(node);
     }
 
+    /**
+     * By node, at least how many positions a path passes before it has one of the words.
+     *
+     * @param fromTheEnd that of the last node
+     */
+    int[] distancesTo(Set<String> words, int fromTheEnd) {
+        meter.addBytes((long) Integer.BYTES * edges.size());
+        int[] distances = new int[lastNode() + 1];
+        distances[lastNode()] = fromTheEnd;
+        for (int node = lastNode() - 1; node >= 0; node--) {
+            long least = Integer.MAX_VALUE;
+            for (Edge edge : edges.get(node)) {
+                boolean isOne = edge.word() != null && words.contains(edge.word());
+                least = Math.min(least, isOne ? 0 : distances[edge.to()] + (edge.repeats() ? 0L : 1L));
+            }
+            distances[node] = (int) least;
+        }
+        return distances;
+    }
+
     Stream<String> words() {
         return edges.stream().flatMap(List::stream).flatMap(edge -> Stream.ofNullable(edge.word()));
     }

@@ -72,6 +72,11 @@ final class FieldQueryBuilder extends QueryBuilder {
     private boolean starred;
     private boolean combined;
 
+    /** Null for a phrase, which is confirmed as a whole, and for a text whose last word is unfinished. */
+    private @Nullable String matched;
+
+    private Map<MappedText, SynonymPhrases> synonymPhrases = Map.of();
+
     /** The group is the field alone, or the fields in which each term is looked up as if they were one. */
     FieldQueryBuilder(
             TextMatcher matcher,
@@ -97,6 +102,7 @@ final class FieldQueryBuilder extends QueryBuilder {
         if (type == MatchType.PHRASE_PREFIX && !(field instanceof MappedText)) {
             throw new IllegalArgumentException("Can only use phrase prefix queries on text fields, not on " + field);
         }
+        if (!type.isPhrase() && type != MatchType.BOOL_PREFIX) matched = text;
         phraseExpansions = type == MatchType.PHRASE_PREFIX ? matcher.maxExpansions() : 0;
         Query query = type.isPhrase()
                 ? createPhraseQuery(field.name(), text, slop)
@@ -416,9 +422,20 @@ final class FieldQueryBuilder extends QueryBuilder {
                 for (int i = 1; i < words.getTerms().length; i++)
                     matcher.scope().countClause();
             }
-            phrases.add(Queries.boost(phrase, group.size() == 1 ? 1 : member.getValue()));
+            phrases.add(Queries.boost(confirmed(phrase, member.getKey()), group.size() == 1 ? 1 : member.getValue()));
         }
         return Queries.best(phrases, tieBreaker);
+    }
+
+    private Query confirmed(Query phrase, MappedField member) {
+        String text = matched;
+        if (text == null
+                || !(phrase instanceof PhraseQuery words && member instanceof MappedText indexed)
+                || !Trait.ADDS_SYNONYMS.isOf(indexed.analyzer())) return phrase;
+        if (synonymPhrases.isEmpty()) synonymPhrases = new HashMap<>();
+        return synonymPhrases
+                .computeIfAbsent(indexed, _ -> new SynonymPhrases(matcher.scope(), indexed, analyzer, text))
+                .confirmed(words);
     }
 
     private Query combinedWord(BytesRef word) {

@@ -87,6 +87,9 @@ final class LoosePhrase {
     /** By the place that they leave. The stretches' ends are the first places. */
     private final List<List<Step>> steps = new ArrayList<>();
 
+    /** In the value that is being walked. */
+    private final Map<Set<String>, int[]> distances = new HashMap<>();
+
     private final int end;
     private final int length;
     private long heldBytes;
@@ -136,6 +139,7 @@ final class LoosePhrase {
             afterBlanks(new Walks(), Math.min(phrase.slop(), length), true)
                     .take()
                     .forEach(walks::add);
+            distances.clear();
             TreeMap<Integer, Walks> byNode = new TreeMap<>(Map.of(0, walks));
             for (int node = 0; node < value.lastNode(); node++) {
                 Walks arrived = byNode.remove(node);
@@ -165,6 +169,8 @@ final class LoosePhrase {
         arrived.add(START);
         Collection<Walk> walks = arrived.take();
         List<Walk> opened = opened(walks);
+        opened.removeIf(walk -> isHopeless(walk, value, node));
+        if (opened.isEmpty() && !phrase.skipsRepeats()) return false;
         for (DocumentGraph.Link link : value.linksFrom(node)) {
             Walks next = byNode.computeIfAbsent(link.to(), _ -> new Walks());
             if (link.repeats() && phrase.skipsRepeats()) walks.forEach(next::add);
@@ -179,6 +185,15 @@ final class LoosePhrase {
             }
         }
         return false;
+    }
+
+    /** Most walks are, from their start. */
+    private boolean isHopeless(Walk walk, DocumentGraph value, int node) {
+        if (walk.debts().isEmpty()) return false;
+        int fromTheEnd = value.equals(values.getLast()) ? Integer.MAX_VALUE : 0;
+        int[] ofOldest =
+                distances.computeIfAbsent(walk.debts().getFirst().words(), words -> value.distancesTo(words, fromTheEnd));
+        return ofOldest[node] > walk.slack();
     }
 
     private boolean mayEndAt(int place) {

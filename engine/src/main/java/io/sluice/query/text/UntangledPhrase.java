@@ -91,7 +91,15 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
         if (mayLoseGaps && hasGap(stretches) && (!Trait.TANGLES_PATHS.isOf(searching) || graph.isMisreadBy(searching)))
             check = withGaps(phrase, stretches);
         else if (mayJoin && Wording.lengthOf(stretches) > 1) check = ifJoined(phrase, text, graph, stretches);
-        if (check == null) return phrase;
+        return check == null ? phrase : filtered(phrase, check);
+    }
+
+    /** The hits whose sources have the words, and those that are certain. */
+    Query confirmed(Query phrase, Wording words, Query certain) {
+        return filtered(phrase, bySource(phrase, List.of(List.of(words)), certain));
+    }
+
+    private static Query filtered(Query phrase, Query check) {
         Query both = new BooleanQuery.Builder()
                 .add(phrase, Occur.MUST)
                 .add(new FurtherReading(check), Occur.FILTER)
