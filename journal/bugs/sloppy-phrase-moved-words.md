@@ -21,10 +21,21 @@
 - With slop, one "couch" did for both words of `sofa couch`.
 - The words of `synonym` reach past the end of a value, which hid a phrase across values.
 
-The known issue also named `cross_fields`. That was a misreading of a condition that was never true: a quoted phrase is searched field by field under any `type`, and was checked already.
+**Synonyms in a `match`.** The known issue also named `cross_fields`. A quoted phrase is searched field by field under any `type`, and was checked already. What was not is the phrase of a synonym, in any `match`: under `workbench, oak table` and `table, desk`, `workbench` found "oak for desk". Reading each hit would read every document that has the synonym. So `SynonymPhrases` checks only a phrase that another rule can touch, and only in a document that lacks its rule's shortest other form.
 
-**What is left.** A synonym of several words in a `match` is still found by its positions. A document then has its words, but perhaps with a stop word between them. Checking that would read the source of most hits of the commonest query.
+**What is left.** `bool_prefix` and starred words rewrite their last clause, so their synonyms' phrases still go by positions.
 
-**Cost.** None for a field that is indexed without synonyms, unless it splits words and a phrase with `slop` has a stop word beside a split word. With synonyms, a phrase with `slop` now reads the source of each hit in doubt, and of each document that has its words nearly within reach. An exact phrase with a stop word reads its hits' if `stop` comes before the synonyms. That was not timed; the exact check takes about 50 µs a document.
+**Cost.** None for a field that is indexed without synonyms, unless it splits words and a phrase with `slop` has a stop word beside a split word. With synonyms, a phrase with `slop` reads the source of each hit in doubt, and of each document that has its words nearly within reach. So does an exact phrase with a stop word for its hits, if `stop` comes before the synonyms.
+
+These are medians of one run each on busy cores, with exact totals. The field has 60,000 texts of 12 words from a vocabulary of 64, and is indexed with `stop`, `synonym_graph` and `flatten_graph`.
+
+| Search | 0.6.0 | Now |
+|---|---|---|
+| Two words of no rule, with a `slop` of 2 | 553 hits, 24 ms | 569 hits, 168 ms |
+| A word and `tv`, with a `slop` of 2 | 842 hits, 185 ms | 1,118 hits, 315 ms |
+| Two words of no rule, exactly | 164 hits, 11 ms | 164 hits, 8 ms |
+| A `match` of a word and `tv` | 16 ms | 13 ms |
+
+The first took 314 ms until walks were dropped that have no word within reach. The walks are the product of the synonyms within the slop. A phrase with six synonyms, out of order and with a slop of a million, timed out on a document of 20,000 words that had little else. 0.6.0 answered that in 0.1 s.
 
 **Test.** `JoinedWordsTest` compares seven chains with a model that tries every form and every placing; 150 seeds passed. `WordRulesTest` now excuses a missed hit of Lucene's on such a field, unless the product's own words have a form of the phrase within the slop.

@@ -179,7 +179,13 @@ class JoinedWordsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"stop same, stop same", "stop same flatten_graph, stop same", "stop same kstem, stop same kstem", "stop plain, stop same", "stop other, stop same"})
+    @CsvSource({
+        "stop same, stop same",
+        "stop same flatten_graph, stop same",
+        "stop same kstem, stop same kstem",
+        "stop plain, stop same",
+        "stop other, stop same"
+    })
     void soDoesTheSynonymOfAMatch(String indexing, String searching) throws IOException {
         MemoryIndex index = index(
                 indexing,
@@ -189,7 +195,14 @@ class JoinedWordsTest {
         for (ObjectNode query : List.of(
                 clause("match", "title", "workbench"),
                 clause("match", "title", object("query", "workbench", "minimum_should_match", 1)),
-                clause("multi_match", "query", "workbench", "fields", List.of("title", "body"), "type", "cross_fields")))
+                clause(
+                        "multi_match",
+                        "query",
+                        "workbench",
+                        "fields",
+                        List.of("title", "body"),
+                        "type",
+                        "cross_fields")))
             assertThat(index.search(query)).as("%s", query).containsOnlyKeys("d0", "d1", "d3");
     }
 

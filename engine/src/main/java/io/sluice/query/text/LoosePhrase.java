@@ -191,8 +191,8 @@ final class LoosePhrase {
     private boolean isHopeless(Walk walk, DocumentGraph value, int node) {
         if (walk.debts().isEmpty()) return false;
         int fromTheEnd = value.equals(values.getLast()) ? Integer.MAX_VALUE : 0;
-        int[] ofOldest =
-                distances.computeIfAbsent(walk.debts().getFirst().words(), words -> value.distancesTo(words, fromTheEnd));
+        int[] ofOldest = distances.computeIfAbsent(
+                walk.debts().getFirst().words(), words -> value.distancesTo(words, fromTheEnd));
         return ofOldest[node] > walk.slack();
     }
 

@@ -55,8 +55,8 @@ final class SynonymPhrases {
         List<Wording> forms = stored.get(words);
         // Only its own rule can have moved these words, and a document in which that rule matched has the synonym.
         if (forms != null && !sharesWords) return phrase;
-        return scope.further(() -> exact.confirmed(
-                phrase, words, forms == null ? MatchNoDocsQuery.INSTANCE : anotherForm(forms, words)));
+        return scope.further(() ->
+                exact.confirmed(phrase, words, forms == null ? MatchNoDocsQuery.INSTANCE : anotherForm(forms, words)));
     }
 
     private static Wording wordsOf(PhraseQuery phrase) {
