@@ -206,6 +206,14 @@ class JoinedWordsTest {
             assertThat(index.search(query)).as("%s", query).containsOnlyKeys("d0", "d1", "d3");
     }
 
+    /** Shows a known issue. */
+    @Test
+    void theSynonymOfAnUnfinishedTextGoesByPositions() throws IOException {
+        MemoryIndex index = index("stop same", "stop same", 100, List.of(List.of("oak for desk")));
+        assertThat(index.search(clause("match_bool_prefix", "title", "workbench")))
+                .containsOnlyKeys("d0");
+    }
+
     @Test
     void slopReachesThePartsOfOneCompound() throws IOException {
         MemoryIndex index = index("stop same parts", "stop", 100, List.of(List.of("oakstand")));
