@@ -70,3 +70,6 @@ A compilation that a thread waits for goes first in that queue. So the eight cla
 | At a two-hundredth, under the profiler | 5,670 | 12.6 | 2,550 | 4.9 |
 
 In the last row the stand-in code was 15% of the first 7 s, and 5% of the next 7. What is left has no hot spot.
+
+**Compiling so early had a trap.** In one warm run, `RowLanes.sumBits` stayed slow for good, at 0.9% of the node. The compiler learns the class of a vector that a loop carries only from a profile. In `sum.add(x)` that is the profile of the JDK's `add`, which may not be ripe by then.
+With the JDK's profiles withheld, that loop took 541 µs and not 1.3, and `DoubleLanes.sumVectors` 625 and not 0.9. Written as `x.add(sum)`, they take 1.6 and 1.0. The other two loops that carry vectors call abstract methods, whose profiles are their own.

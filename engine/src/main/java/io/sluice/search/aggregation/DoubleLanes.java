@@ -87,9 +87,12 @@ final class DoubleLanes {
         DoubleVector highs = sums;
         for (int i = 0; i < size; i += LANES.length()) {
             DoubleVector value = DoubleVector.fromArray(LANES, values, i);
-            DoubleVector next = sums.add(value);
+            // The compiler knows a running sum's class only from a profile, which add() and sub() may not have yet.
+            DoubleVector next = value.add(sums);
             DoubleVector added = next.sub(sums);
-            dropped = dropped.add(sums.sub(next.sub(added)).add(value.sub(added)));
+            dropped = value.sub(added)
+                    .add(sums.lanewise(VectorOperators.SUB, next.sub(added)))
+                    .add(dropped);
             sums = next;
             lows = lows.blend(one, value.compare(VectorOperators.LE, leasts));
             highs = highs.blend(one, value.compare(VectorOperators.GE, mosts));

@@ -85,10 +85,11 @@ public final class RowLanes {
             LongVector d = a;
             for (int i = from; i < to; i += LONGS.length()) {
                 LongVector set = LongVector.fromArray(LONGS, sets, i).lanewise(VectorOperators.LSHR, bit);
-                a = a.add(set.and(low));
-                b = b.add(set.lanewise(VectorOperators.LSHR, 1).and(low));
-                c = c.add(set.lanewise(VectorOperators.LSHR, 2).and(low));
-                d = d.add(set.lanewise(VectorOperators.LSHR, 3).and(low));
+                // The compiler knows a running sum's class only from a profile of add(), which may not be there yet.
+                a = set.and(low).add(a);
+                b = set.lanewise(VectorOperators.LSHR, 1).and(low).add(b);
+                c = set.lanewise(VectorOperators.LSHR, 2).and(low).add(c);
+                d = set.lanewise(VectorOperators.LSHR, 3).and(low).add(d);
             }
             a.intoArray(sums, bit * LONGS.length());
             b.intoArray(sums, (bit + 1) * LONGS.length());
