@@ -169,6 +169,17 @@ final class MirrorTest {
         assertThat(ReplacedItems.listedIn(again)).containsExactly("script/boost.replaced-1", "script/boost.replaced-2");
     }
 
+    /** A known issue. The follower then falls behind, and loses nothing. */
+    @Test
+    void aLosingSetThatFindsNoRoomHoldsUpTheLeadersChange() {
+        Catalog west = WEST.with(
+                WEST.extensions().attaching(List.of(new Attachment(SynonymSets.KIND, "words", 1, 40 << 20, null))));
+        Catalog east = EAST.with(
+                EAST.extensions().attaching(List.of(new Attachment(SynonymSets.KIND, "words", 2, 40 << 20, null))));
+
+        assertThatThrownBy(() -> mirrored(west, east)).hasMessageContaining("Delete some");
+    }
+
     @Test
     void changesInTurnAndEqualOnesLeaveNoCopy() {
         Catalog west = edited(WEST, "boost", "west's");
