@@ -10,6 +10,8 @@ import json
 import pathlib
 import statistics
 
+BY_THREAD = {"threads": "thread", "waiting": "waiting", "turns": "turns"}
+
 
 def rows_between(path, start, end):
     for line in path.read_text(errors="replace").splitlines():
@@ -26,14 +28,16 @@ def means(rows):
     values, threads = collections.defaultdict(list), collections.Counter()
     with_threads = sum("threads" in row for row in rows)
     for row in rows:
-        threads.update(row.get("threads", {}))
+        for figure, label in BY_THREAD.items():
+            for name, value in row.get(figure, {}).items():
+                threads[f"{label} {name}"] += value
         row["outside"] = row["busy"] - row.get("server", 0)
-        for key in row.keys() - {"time", "threads"}:
+        for key in row.keys() - {"time", *BY_THREAD}:
             values[key].append(row[key])
     return (
         {key: statistics.mean(each) for key, each in values.items()}
         | {"late_ms": max(values["late_ms"])}
-        | {f"thread {name}": total / with_threads for name, total in threads.items()}
+        | {name: total / with_threads for name, total in threads.items()}
     )
 
 

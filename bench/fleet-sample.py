@@ -2,6 +2,7 @@
 """Prints a JSON line each second with what this machine did in it, so that a slow second of a run can be explained.
 
 CPU is in hundredths of a core. `server` is the process in the pid file, and `threads` its threads by name, every tenth line.
+`waiting` is, in the same way, how long those were ready to run and had no core, and `turns` how often a second they got one.
 `late_ms` is how late this program woke, which shows a machine that stood still.
 """
 
@@ -26,6 +27,11 @@ def table(path):
 def name_and_ticks(folder):
     name, _, rest = read(f"{folder}/stat").partition("(")[2].rpartition(")")
     return name, sum(map(int, rest.split()[11:13]))
+
+
+def waited_and_turns(folder):
+    _, waited_nanos, turns = map(int, read(f"{folder}/schedstat").split())
+    return {"waiting": waited_nanos / 1e7, "turns": turns}
 
 
 def traffic():
@@ -73,25 +79,35 @@ class Server:
 
     def __init__(self, pid_file):
         self.pid_file = pid_file
-        self.ticks = {}
+        self.totals = {}
 
-    def grown(self, folder):
-        name, ticks = name_and_ticks(folder)
-        before, self.ticks[folder] = self.ticks.get(folder, 0), ticks
-        return name, ticks - before
+    def grown(self, key, total):
+        before, self.totals[key] = self.totals.get(key, 0), total
+        return total - before
+
+    def by_thread(self, process):
+        figures = collections.defaultdict(collections.Counter)
+        for thread in (process / "task").iterdir():
+            try:
+                name, ticks = name_and_ticks(thread)
+                totals = {"threads": ticks} | waited_and_turns(thread)
+            except OSError:
+                continue  # It has ended.
+            for figure, total in totals.items():
+                grown = self.grown((thread, figure), total)
+                figures[figure][re.sub(r"[-#\d]+$", "", name)] += grown / THREADS_EVERY
+        return {
+            figure: {name: round(n, 1) for name, n in each.items() if n >= 0.05}
+            for figure, each in figures.items()
+        }
 
     def sample(self, with_threads):
-        row, threads = {}, collections.Counter()
         try:
             process = pathlib.Path("/proc", read(self.pid_file).strip())
-            row["server"] = self.grown(process)[1]
-            for thread in (process / "task").iterdir() if with_threads else []:
-                name, ticks = self.grown(thread)
-                threads[re.sub(r"[-#\d]+$", "", name)] += ticks / THREADS_EVERY
+            row = {"server": self.grown(process, name_and_ticks(process)[1])}
+            return row | (self.by_thread(process) if with_threads else {})
         except (OSError, ValueError):
-            return row
-        busy = {name: round(ticks, 1) for name, ticks in threads.items() if ticks}
-        return row | ({"threads": busy} if busy else {})
+            return {}
 
 
 def main():
