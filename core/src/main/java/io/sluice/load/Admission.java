@@ -37,7 +37,8 @@ public final class Admission {
     private static final long REVIEW_NANOS = 5_000_000;
 
     private final LongSupplier nanos;
-    private final FullShards common = new FullShards();
+    private final Lenience lenience = new Lenience();
+    private final FullShards common = new FullShards(lenience);
     private final Map<Caller, FullShards> ofHeavyCallers = new ConcurrentHashMap<>();
     private final UsualRate arrivals;
     private final UsualRate routedAnswers;
@@ -170,23 +171,29 @@ public final class Admission {
         if (congestion.scope() == Congestion.Scope.EVERYBODY) return common;
         if (!congestion.isFull()) return null;
         Caller name = congestion.scope() == Congestion.Scope.ID ? caller : caller.withoutId();
-        return ofHeavyCallers.computeIfAbsent(name, _ -> new FullShards());
+        return ofHeavyCallers.computeIfAbsent(name, _ -> new FullShards(lenience));
     }
 
-    private FullShards.Times timesAt(long now) {
-        if (now - settledAt < 0) return FullShards.Times.SETTLING;
+    private Lenience.Times timesAt(long now) {
+        if (now - settledAt < 0) return Lenience.Times.SETTLING;
         double resent = silentShare * (double) HELD_BY_A_FROZEN_NODE.dividedBy(SURGE_WINDOW);
-        if (isOver(arrivals, SURGE + resent)) return FullShards.Times.SURGE;
-        return absentShare >= OUTAGE ? FullShards.Times.OUTAGE : FullShards.Times.USUAL;
+        if (isOver(arrivals, SURGE + resent)) return Lenience.Times.SURGE;
+        return absentShare >= OUTAGE ? Lenience.Times.OUTAGE : Lenience.Times.USUAL;
     }
 
     private void reviewIfDue(long now) {
         long elapsed = now - reviewedAt;
         if (elapsed < REVIEW_NANOS) return;
         reviewedAt = now;
-        FullShards.Times times = timesAt(now);
-        common.review(times, elapsed, now);
-        ofHeavyCallers.values().forEach(known -> known.review(times, elapsed, now));
+        double routed = common.worstRouted();
+        double wide = common.worstWide();
+        for (FullShards known : ofHeavyCallers.values()) {
+            routed = Math.max(routed, known.worstRouted());
+            wide = Math.max(wide, known.worstWide());
+        }
+        lenience.review(timesAt(now), elapsed, routed, wide);
+        common.review(now);
+        ofHeavyCallers.values().forEach(known -> known.review(now));
         ofHeavyCallers.values().removeIf(FullShards::isEmpty);
     }
 }

@@ -29,6 +29,8 @@ final class Flow {
     long clock = Long.MIN_VALUE;
     /** How many name it as their flow. */
     int jobs;
+    /** It counts as so many flows in the division of the threads. */
+    double weight = 1;
 
     private double recentStarts;
     /** Of the same stretch as the starts, the time in which some job waited. */

@@ -10,31 +10,6 @@ import java.util.concurrent.ConcurrentHashMap;
  * patience is held against. Thread-safe: a race only loses a report, and the next answer brings another.
  */
 final class FullShards {
-    /**
-     * Levels are divided by this at first, so that a burst can queue. It falls while they refuse searches, since a queue that stands only
-     * makes answers late. In a surge it falls at once: queues grow by many times the time that it takes to hear of them.
-     */
-    private static final double FIRST_LENIENCE = 1.6;
-
-    private static final double FIRST_LENIENCE_IN_AN_OUTAGE = 2.4;
-    private static final double SURGE_LENIENCE = 0.6;
-
-    /** Only for routed searches, whose wait is twice what its level says while a node collects garbage or compiles. */
-    private static final double LAST_LENIENCE = 0.35;
-
-    /** For a change of 1, if all are refused. */
-    private static final double FALL_NANOS = 0.5e9;
-
-    private static final double RISE_NANOS = 4e9;
-
-    /**
-     * Clients have only so many connections. Once waiting searches hold them all, the queue stops growing short of an outage's lenience,
-     * nothing is refused, and every other search waits for a connection. So lenience also falls while wide searches wait this long.
-     */
-    private static final double STANDING_LEVEL = 0.8;
-
-    private static final double STANDING_FALL_NANOS = 1.5e9;
-
     /** Among hundreds of nodes, one hears from another about once a second. */
     private static final double LONG_MEMORY_NANOS = 3e9;
 
@@ -42,15 +17,6 @@ final class FullShards {
     private static final double LASTING_LEVEL = 1.4;
 
     private static final double SHORT_MEMORY_NANOS = 0.2e9;
-
-    enum Times {
-        USUAL,
-        SURGE,
-        /** A zone is missing, so that late answers are expected. */
-        OUTAGE,
-        /** Nothing is refused where it enters. */
-        SETTLING
-    }
 
     /** What a node said last, and what is left of that. */
     private static final class Report {
@@ -64,9 +30,13 @@ final class FullShards {
     /** A shard goes by the node that answered for it last, so one that is seldom searched still has fresh news. */
     private final Map<ShardId, Report> byShard = new ConcurrentHashMap<>();
 
-    private volatile double lenience = FIRST_LENIENCE;
+    private final Lenience lenience;
     private volatile double worstRouted;
     private volatile double worstWide;
+
+    FullShards(Lenience lenience) {
+        this.lenience = lenience;
+    }
 
     boolean isEmpty() {
         return byShard.isEmpty();
@@ -92,11 +62,16 @@ final class FullShards {
     }
 
     double worst() {
-        return Math.max(worstRouted / lenience, worstWide / wideLenience());
+        return Math.max(worstRouted / lenience.forRouted(), worstWide / lenience.forWide());
     }
 
-    private double wideLenience() {
-        return Math.max(lenience, SURGE_LENIENCE);
+    /** As the nodes reported them. */
+    double worstRouted() {
+        return worstRouted;
+    }
+
+    double worstWide() {
+        return worstWide;
     }
 
     /** Once they have surged, a full shard gives them no greater share than wide ones get anywhere. They would crowd those out. */
@@ -105,7 +80,7 @@ final class FullShards {
         for (ShardId shard : shards) {
             Congestion own = of(shard);
             if (own.isFull())
-                level = Math.max(level, Math.max(own.routed() / lenience, surged ? worstWide / wideLenience() : 0));
+                level = Math.max(level, Math.max(own.routed() / lenience.forRouted(), surged ? worstWide / lenience.forWide() : 0));
         }
         return level;
     }
@@ -119,30 +94,15 @@ final class FullShards {
             slowest = Math.max(slowest, own.wide());
             sumOfRouted += own.routed();
         }
-        return Math.max(slowest / wideLenience(), surged ? sumOfRouted / shards.size() / lenience : 0);
+        return Math.max(slowest / lenience.forWide(), surged ? sumOfRouted / shards.size() / lenience.forRouted() : 0);
     }
 
-    void review(Times times, long elapsedNanos, long now) {
-        // After an idle spell, the last level held only for a moment.
-        double heldNanos = Math.min((double) elapsedNanos, FALL_NANOS / 8);
-        double refusedNanos = (1 - Admission.shareAt(worst())) * heldNanos;
-        double change = (double) elapsedNanos / RISE_NANOS - refusedNanos / FALL_NANOS;
-        double standingNanos = worstWide > STANDING_LEVEL ? heldNanos : 0;
-        lenience = switch (times) {
-            case USUAL -> Math.clamp(lenience + change, LAST_LENIENCE, FIRST_LENIENCE);
-            case SURGE -> Math.clamp(lenience + change, LAST_LENIENCE, SURGE_LENIENCE);
-            case OUTAGE ->
-                Math.clamp(
-                        lenience + change - standingNanos / STANDING_FALL_NANOS,
-                        LAST_LENIENCE,
-                        FIRST_LENIENCE_IN_AN_OUTAGE);
-            case SETTLING -> Congestion.LIMIT;
-        };
+    void review(long now) {
         for (Report report : byNode.values()) {
             Congestion said = report.said;
             long age = Math.max(0, now - report.saidAt);
             report.left = new Congestion(
-                    faded(said.routed(), lenience, age), faded(said.wide(), wideLenience(), age), said.scope());
+                    faded(said.routed(), lenience.forRouted(), age), faded(said.wide(), lenience.forWide(), age), said.scope());
         }
         byShard.values().removeIf(report -> !report.left.isFull());
         byNode.values().removeIf(report -> !report.left.isFull());

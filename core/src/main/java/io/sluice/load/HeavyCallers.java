@@ -5,46 +5,68 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the callers who fill much of a queue. Only those get flows of their own, so a client gains nothing by giving each request
- * a new id, and a thousand small clients do not make a thousand queues.
+ * Finds the callers who fill much of a queue, at the expense of one who does not. Only those get flows of their own, so a client gains
+ * nothing by giving each request a new id, and a thousand small clients do not make a thousand queues.
  */
 final class HeavyCallers {
     private static final int LEAST_JOBS = 4;
-    private static final int MOST_CALLERS = 8;
-    private static final long ALONE_AFTER_NANOS = 1_000_000_000;
+    static final int MOST_CALLERS = 8;
+    private static final long LIGHT_CALLER_REMEMBERED_NANOS = 1_000_000_000;
 
-    private final Map<Caller, Integer> waiting = new HashMap<>();
-    private int total;
-    private @Nullable Caller latest;
-    private boolean shared;
-    private long changedAt;
+    /** The waiting jobs of each name. */
+    private static final class Tally {
+        private final Map<Caller, Integer> waiting = new HashMap<>();
+        private int total;
+        private long sumOfSquares;
+        private boolean hasLightCaller;
+        private long lightCallerAt;
+
+        void change(Caller name, int jobs) {
+            long now = of(name) + jobs;
+            sumOfSquares += now * now - (now - jobs) * (now - jobs);
+            total += jobs;
+            waiting.merge(name, jobs, (before, more) -> before + more == 0 ? null : before + more);
+        }
+
+        private int of(Caller name) {
+            return waiting.getOrDefault(name, 0);
+        }
+
+        /**
+         * For one whose job has just come. Equals crowd out nobody, as when several servers of one shop send its searches. Dividing
+         * their queue would let some of them pass, by chance, and keep the rest waiting several times as long.
+         */
+        boolean isHeavy(Caller name, long now) {
+            if (total < LEAST_JOBS) return false;
+            int own = of(name);
+            // That many are waiting for the caller of a typical job. Chance alone leaves an equal some square roots below it.
+            double typical = (double) sumOfSquares / total;
+            boolean far = own < Math.min(typical / 2, typical - 3 * Math.sqrt(typical));
+            if (far || (own == 0 && 2 * typical > total)) {
+                hasLightCaller = true;
+                lightCallerAt = now;
+            }
+            return hasLightCaller
+                    && now - lightCallerAt <= LIGHT_CALLER_REMEMBERED_NANOS
+                    && own >= Math.max(LEAST_JOBS, total / MOST_CALLERS);
+        }
+    }
+
+    private final Tally ofIds = new Tally();
+    private final Tally ofClients = new Tally();
 
     /** For so many more of the caller's jobs waiting, or fewer. */
     void change(Caller caller, int jobs) {
-        total += jobs;
-        count(caller, jobs);
-        if (!caller.opaqueId().isEmpty()) count(caller.withoutId(), jobs);
+        ofIds.change(caller, jobs);
+        ofClients.change(caller.withoutId(), jobs);
     }
 
-    private void count(Caller name, int jobs) {
-        waiting.merge(name, jobs, (before, more) -> before + more == 0 ? null : before + more);
-    }
-
-    /** The narrowest name under which the caller crowds the queue, or null. One who is alone crowds out nobody. */
+    /** The narrowest name under which the caller crowds the queue, or null. */
     @Nullable
     Caller nameOf(Caller caller, long now) {
-        if (!caller.equals(latest)) {
-            shared = latest != null;
-            latest = caller;
-            changedAt = now;
-        }
-        if (total < LEAST_JOBS || !shared || now - changedAt > ALONE_AFTER_NANOS) return null;
-        if (crowds(caller)) return caller;
+        boolean byId = ofIds.isHeavy(caller, now);
         Caller client = caller.withoutId();
-        return crowds(client) ? client : null;
-    }
-
-    private boolean crowds(Caller name) {
-        return waiting.getOrDefault(name, 0) >= Math.max(LEAST_JOBS, total / MOST_CALLERS);
+        boolean byClient = ofClients.isHeavy(client, now);
+        return byId ? caller : byClient ? client : null;
     }
 }

@@ -289,7 +289,7 @@ public final class SearchScheduler {
     private void charge(QueuedJob job, long now) {
         long elapsed = now - job.chargedUntilNanos;
         Flow flow = job.flow();
-        flow.clock = clockOf(flow) + (elapsed << flow.halvings());
+        flow.clock = clockOf(flow) + (long) ((double) (elapsed << flow.halvings()) / flow.weight);
         job.chargedUntilNanos = now;
         job.ranNanos += elapsed;
         if (job.line != null) job.line.onRan(elapsed);

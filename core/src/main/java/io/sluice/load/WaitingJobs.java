@@ -153,7 +153,21 @@ final class WaitingJobs {
         if (now - reviewedAt < PERIOD_NANOS) return false;
         reviewedAt = now;
         flows.values().removeIf(flow -> flow.isUnused(now));
-        for (Flow flow : flows.values()) flow.endPeriod();
+        for (Flow flow : flows.values()) {
+            flow.endPeriod();
+            if (flow.key.caller() == null && flow.key.level() == 0) flow.weight = weightOfCommon(flow);
+        }
         return true;
+    }
+
+    /** It may hold several callers who are nearly heavy. With one share among them, they would wait longer than those who are. */
+    private double weightOfCommon(Flow common) {
+        double ofHeavyCaller = flows.values().stream()
+                .filter(flow -> flow.key.caller() != null && !flow.fresh.isEmpty())
+                .filter(flow -> flow.key.kind() == common.key.kind() && flow.key.level() == 0)
+                .mapToInt(flow -> flow.fresh.size())
+                .average()
+                .orElse(Double.MAX_VALUE);
+        return Math.clamp(common.fresh.size() / ofHeavyCaller, 1, HeavyCallers.MOST_CALLERS);
     }
 }

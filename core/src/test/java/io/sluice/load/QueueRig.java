@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
-/** A {@link SearchScheduler} with two threads, its {@link Admission} and its clients, in simulated time. */
+/** A {@link SearchScheduler} with two threads unless told otherwise, its {@link Admission} and its clients, in simulated time. */
 final class QueueRig {
     static final long MILLI = 1_000_000;
     static final int THREADS = 2;
@@ -183,7 +183,7 @@ final class QueueRig {
     long now;
     boolean shortOfMemory;
     int mostStarted;
-    final SearchScheduler queue = new SearchScheduler(THREADS, () -> now, () -> shortOfMemory);
+    final SearchScheduler queue;
 
     private final Admission admission = new Admission(() -> now);
     private final Random random = new Random(1);
@@ -193,6 +193,14 @@ final class QueueRig {
     private final List<Job> mayTimeOut = new ArrayList<>();
     private final Set<Job> started = new HashSet<>();
     private final Deque<Job> evicted = new ArrayDeque<>();
+
+    QueueRig() {
+        this(THREADS);
+    }
+
+    QueueRig(int threads) {
+        queue = new SearchScheduler(threads, () -> now, () -> shortOfMemory);
+    }
 
     Client client(SearchJobKind kind, double meanMillis) {
         clients.add(new Client(kind, meanMillis));
@@ -221,7 +229,7 @@ final class QueueRig {
         if (now % SearchScheduler.TICK.toNanos() == 0) queue.tick();
         while (!evicted.isEmpty()) queue.startOver(evicted.remove());
         if (now % MILLI == 0) timeOutLateJobs();
-        if (running.size() > THREADS || (running.size() < THREADS && queue.hasWaiting()))
+        if (running.size() > queue.threads() || (running.size() < queue.threads() && queue.hasWaiting()))
             throw new AssertionError(running.size() + " run, with " + queue.totals());
         mostStarted = Math.max(mostStarted, started.size());
         now += STEP;
