@@ -33,22 +33,24 @@ final class HeavyCallers {
         }
 
         /**
-         * For one whose job has just come. Equals crowd out nobody, as when several servers of one shop send its searches. Dividing
-         * their queue would let some of them pass, by chance, and keep the rest waiting several times as long.
+         * Equals crowd out nobody, as when several servers of one shop send its searches. Dividing their queue would let some of them
+         * pass, by chance, and keep the rest waiting several times as long.
          */
-        boolean isHeavy(Caller name, long now) {
-            if (total < LEAST_JOBS) return false;
+        void onArrival(Caller name, long now) {
+            if (total < LEAST_JOBS) return;
             int own = of(name);
             // That many are waiting for the caller of a typical job. Chance alone leaves an equal some square roots below it.
             double typical = (double) sumOfSquares / total;
-            boolean far = own < Math.min(typical / 2, typical - 3 * Math.sqrt(typical));
-            if (far || (own == 0 && 2 * typical > total)) {
+            if (own < Math.min(typical / 2, typical - 3 * Math.sqrt(typical)) || (own == 0 && 2 * typical > total)) {
                 hasLightCaller = true;
                 lightCallerAt = now;
             }
+        }
+
+        boolean isHeavy(Caller name, long now) {
             return hasLightCaller
                     && now - lightCallerAt <= LIGHT_CALLER_REMEMBERED_NANOS
-                    && own >= Math.max(LEAST_JOBS, total / MOST_CALLERS);
+                    && of(name) >= Math.max(LEAST_JOBS, total / MOST_CALLERS);
         }
     }
 
@@ -61,12 +63,17 @@ final class HeavyCallers {
         ofClients.change(caller.withoutId(), jobs);
     }
 
+    /** For a job that has just come. */
+    void onArrival(Caller caller, long now) {
+        ofIds.onArrival(caller, now);
+        ofClients.onArrival(caller.withoutId(), now);
+    }
+
     /** The narrowest name under which the caller crowds the queue, or null. */
     @Nullable
     Caller nameOf(Caller caller, long now) {
-        boolean byId = ofIds.isHeavy(caller, now);
+        if (ofIds.isHeavy(caller, now)) return caller;
         Caller client = caller.withoutId();
-        boolean byClient = ofClients.isHeavy(client, now);
-        return byId ? caller : byClient ? client : null;
+        return ofClients.isHeavy(client, now) ? client : null;
     }
 }

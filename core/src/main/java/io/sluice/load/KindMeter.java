@@ -1,5 +1,7 @@
 package io.sluice.load;
 
+import java.util.concurrent.atomic.LongAdder;
+
 /** What one kind of job costs on this node, and how many wait. */
 final class KindMeter {
     private static final double WEIGHT_OF_LATEST_JOB = 1.0 / 32;
@@ -10,10 +12,10 @@ final class KindMeter {
     private static final long LEAST_SLOW_NANOS = 4_000_000;
 
     int waiting;
-    long refused;
+    final LongAdder refused = new LongAdder();
 
     private final SearchJobKind kind;
-    private double meanNanos;
+    private volatile double meanNanos;
     private double medianNanos;
 
     KindMeter(SearchJobKind kind) {
@@ -29,7 +31,8 @@ final class KindMeter {
     }
 
     void onEnded(long ranNanos) {
-        meanNanos += WEIGHT_OF_LATEST_JOB * ((double) ranNanos - meanNanos);
+        double mean = meanNanos;
+        meanNanos = mean + WEIGHT_OF_LATEST_JOB * ((double) ranNanos - mean);
         double median = (double) slowNanos() / SLOW_MEDIANS;
         medianNanos = (double) ranNanos > median ? median * MEDIAN_STEP : median / MEDIAN_STEP;
     }

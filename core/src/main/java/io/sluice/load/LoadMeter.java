@@ -3,6 +3,7 @@ package io.sluice.load;
 import io.sluice.id.ShardId;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -11,6 +12,8 @@ import java.util.function.Supplier;
  *
  * <p>A node with a {@link Duty} quotes at least the wait that it would have if searches had only their share of its processors.
  * So it takes a burst at once, and turns away a load that would last.
+ *
+ * <p>What a call or a refusal asks of it takes no lock, so a race may lose a sample. See journal/lock-convoy.md.
  */
 public final class LoadMeter {
     private static final double USUAL_OVER_NANOS = 1e9;
@@ -36,14 +39,11 @@ public final class LoadMeter {
     private final Quoted cheap;
     private final Quoted costly;
     private final ShardMeter shards;
-    private Duty duty = Duty.NONE;
+    private final AtomicReference<Debt> debt;
+    private volatile double shardsPerWideCall = 5;
+    private volatile long refusingUntilNanos;
     private double givenProcessors;
-    private double owedNanos;
-    private long workedNanos;
-    private double shardsPerWideCall = 5;
-    private long settledAtNanos;
     private double searchShare;
-    private long refusingUntilNanos;
     private long sampledWorkNanos;
     private long sampledAtNanos;
 
@@ -51,21 +51,23 @@ public final class LoadMeter {
         this.scheduler = scheduler;
         this.processors = scheduler.threads();
         this.nanos = nanos;
-        this.settledAtNanos = nanos.getAsLong();
-        this.sampledAtNanos = settledAtNanos;
-        this.refusingUntilNanos = settledAtNanos;
-        this.cheap = new Quoted(settledAtNanos);
-        this.costly = new Quoted(settledAtNanos);
-        this.shards = new ShardMeter(settledAtNanos);
+        long now = nanos.getAsLong();
+        this.debt = new AtomicReference<>(new Debt(Duty.NONE, 0, 0, now));
+        this.sampledAtNanos = now;
+        this.refusingUntilNanos = now;
+        this.cheap = new Quoted(now);
+        this.costly = new Quoted(now);
+        this.shards = new ShardMeter(now);
         this.givenProcessors = processors;
     }
 
     /** For a search that has just come. */
-    public synchronized ExpectedWait expectedWait(boolean isCostly, Caller caller) {
+    public ExpectedWait expectedWait(boolean isCostly, Caller caller) {
         long now = nanos.getAsLong();
-        settle(now);
+        Debt owed = debt.get().duty() == Duty.NONE ? debt.get() : debt.updateAndGet(it -> settled(it, it.duty(), now));
+        Duty duty = owed.duty();
         Quoted lane = isCostly ? costly : cheap;
-        long wait = Math.max(scheduler.waitNanos(SearchJobKind.ofSearch(isCostly), caller), (long) owedNanos);
+        long wait = Math.max(scheduler.waitNanos(SearchJobKind.ofSearch(isCostly), caller), owed.nanos());
         long added = duty == Duty.WARMING_UP ? coldNanos() : duty.addedWaitNanos;
         return new ExpectedWait(wait + added, lane.usualAfter(wait, now) + added);
     }
@@ -81,14 +83,15 @@ public final class LoadMeter {
      * For the answer to a call of so many shards. A node that has used up its share counts as full, but as no more: the share is
      * kept only while other copies have room.
      */
-    public synchronized Congestion congestion(boolean isCostly, Caller caller, int shardCount) {
-        if (isCostly) shardsPerWideCall += (shardCount - shardsPerWideCall) / 8;
-        double ofShare = SearchJobKind.ofSearch(isCostly).levelOf((long) owedNanos);
+    public Congestion congestion(boolean isCostly, Caller caller, int shardCount) {
+        double usualCount = shardsPerWideCall;
+        if (isCostly) shardsPerWideCall = usualCount + (shardCount - usualCount) / 8;
+        double ofShare = SearchJobKind.ofSearch(isCostly).levelOf(debt.get().nanos());
         return scheduler.congestionFor(caller).withCommon(Math.min(ofShare, Congestion.FULL));
     }
 
     /** For a search that was refused where it entered. What it would have cost other nodes counts here too. */
-    public synchronized void onRefused(boolean isCostly, int shardCount) {
+    public void onRefused(boolean isCostly, int shardCount) {
         refusingUntilNanos = nanos.getAsLong() + (long) USUAL_OVER_NANOS;
         scheduler.countRefusal(
                 SearchJobKind.ofSearch(isCostly), isCostly ? shardCount / shardsPerWideCall : shardCount);
@@ -133,9 +136,8 @@ public final class LoadMeter {
         givenProcessors = processors * (1 - share);
     }
 
-    public synchronized void setDuty(Duty next) {
-        settle(nanos.getAsLong());
-        duty = next;
+    public void setDuty(Duty next) {
+        debt.updateAndGet(it -> settled(it, next, nanos.getAsLong()));
     }
 
     /**
@@ -153,33 +155,33 @@ public final class LoadMeter {
                 shards.costs(seqNos, indexing, givenProcessors, nanos.getAsLong()));
     }
 
-    private void settle(long now) {
+    private Debt settled(Debt before, Duty next, long now) {
         long worked = scheduler.workedNanos();
-        double added = (double) (worked - workedNanos) / (duty.share * processors);
-        owedNanos = duty == Duty.NONE
-                ? 0
-                : Math.clamp(owedNanos + added - (double) (now - settledAtNanos), 0, MOST_OWED_NANOS);
-        workedNanos = worked;
-        settledAtNanos = now;
+        if (before.duty() == Duty.NONE || next == Duty.NONE) return new Debt(next, 0, worked, now);
+        double added = (double) (worked - before.workedNanos()) / (before.duty().share * processors);
+        double left = (double) before.nanos() + added - (double) (now - before.atNanos());
+        return new Debt(next, (long) Math.clamp(left, 0, MOST_OWED_NANOS), worked, now);
     }
+
+    /** By how long searches have overdrawn the share that a duty leaves them. */
+    private record Debt(Duty duty, long nanos, long workedNanos, long atNanos) {}
 
     /** A queue, and the mean of its quotes. That fades when no search comes. */
     private static final class Quoted {
+        private record Mean(double sumNanos, double count, long atNanos) {}
 
-        private double sumNanos;
-        private double count;
-        private long quotedAtNanos;
+        private volatile Mean mean;
 
         Quoted(long now) {
-            this.quotedAtNanos = now;
+            this.mean = new Mean(0, 0, now);
         }
 
         long usualAfter(long waitNanos, long now) {
-            double kept = Math.exp((double) (quotedAtNanos - now) / USUAL_OVER_NANOS);
-            sumNanos = sumNanos * kept + (double) waitNanos;
-            count = count * kept + 1;
-            quotedAtNanos = now;
-            return (long) (sumNanos / count);
+            Mean before = mean;
+            double kept = Math.exp((double) (before.atNanos() - now) / USUAL_OVER_NANOS);
+            Mean after = new Mean(before.sumNanos() * kept + (double) waitNanos, before.count() * kept + 1, now);
+            mean = after;
+            return (long) (after.sumNanos() / after.count());
         }
     }
 }

@@ -36,6 +36,9 @@ public final class SearchScheduler {
     /** The same for one that has started over, since all who must do so wait for its seat. */
     private static final long PASSED_OVER_AGAIN_NANOS = 125_000_000;
 
+    /** Quotes are kept for so long, unless the queue has changed by an eighth. */
+    private static final long QUOTES_KEPT_NANOS = 1_000_000;
+
     private static final String TOO_LATE =
             "too busy: this search is slow, and other slow ones are ahead of it for longer than its timeout allows";
 
@@ -48,6 +51,7 @@ public final class SearchScheduler {
 
     private final int threads;
     private final LongSupplier nanos;
+    private final HeavyCallers callers = new HeavyCallers();
     private final WaitingJobs line;
     private final RunningSlowJobs seats;
     private final LongJobs longJobs;
@@ -59,12 +63,15 @@ public final class SearchScheduler {
 
     private long completed;
     private volatile long workedNanos;
+    private volatile Quotes quotes = Quotes.NO_WAIT;
+    private volatile boolean hasFreeThread = true;
+    private long quotedAt;
+    private int waitingWhenQuoted;
 
     /** The last says whether the jobs under way hold so much memory that few should grow. */
     public SearchScheduler(int threads, LongSupplier nanos, BooleanSupplier shortOfMemory) {
         this.threads = threads;
         this.nanos = nanos;
-        HeavyCallers callers = new HeavyCallers();
         this.seats = new RunningSlowJobs(threads, callers, shortOfMemory);
         this.line = new WaitingJobs(threads, callers, nanos.getAsLong());
         this.longJobs = new LongJobs(threads, nanos.getAsLong());
@@ -75,12 +82,36 @@ public final class SearchScheduler {
         return threads;
     }
 
-    public synchronized Congestion congestionFor(Caller caller) {
-        return line.waiting() == 0 ? Congestion.NONE : line.congestionFor(caller, nanos.getAsLong());
+    /** It takes no lock. */
+    public Congestion congestionFor(Caller caller) {
+        return quotes.of(caller).congestion();
+    }
+
+    /** How long such a job would wait for its first turn. It takes no lock. */
+    public long waitNanos(SearchJobKind kind, Caller caller) {
+        return quotes.of(caller).waitNanos(kind);
+    }
+
+    /** Whether a job would start at once. It takes no lock. */
+    public boolean hasFreeThread() {
+        return hasFreeThread;
+    }
+
+    /** Every change of the queues ends with this. */
+    private void publishQuotes(long now) {
+        boolean wasFree = hasFreeThread;
+        boolean free = running.size() < threads && !hasWaiting();
+        if (free && wasFree) return;
+        int waiting = line.waiting();
+        if (free == wasFree && now - quotedAt < QUOTES_KEPT_NANOS && 8 * Math.abs(waiting - waitingWhenQuoted) <= waiting) return;
+        quotes = free ? Quotes.NO_WAIT : line.quotes(now);
+        hasFreeThread = free;
+        quotedAt = now;
+        waitingWhenQuoted = waiting;
     }
 
     /** For a search that was refused where it entered, and would have made about so many jobs. */
-    public synchronized void countRefusal(SearchJobKind kind, double jobs) {
+    public void countRefusal(SearchJobKind kind, double jobs) {
         line.countRefusal(kind, jobs);
     }
 
@@ -89,9 +120,11 @@ public final class SearchScheduler {
         long now = nanos.getAsLong();
         reviewIfDue(now);
         job.addedAtNanos = now;
+        callers.onArrival(job.caller, now);
         job.allowedNanos = line.meterOf(job.kind).slowNanos();
         if (isSurelyLong(job, now) && longJobs.lineFor(job).isFull(now)) makeLong(job, now);
         enter(job, flowFor(job, now), now);
+        publishQuotes(now);
     }
 
     private Flow flowFor(QueuedJob job, long now) {
@@ -219,9 +252,11 @@ public final class SearchScheduler {
     /** Takes out a job that has not started, and says whether it did. */
     public synchronized boolean withdraw(QueuedJob job) {
         if (job.state != QueuedJob.State.WAITING) return false;
-        line.remove(job, false, nanos.getAsLong());
+        long now = nanos.getAsLong();
+        line.remove(job, false, now);
         leaveLine(job);
         job.state = QueuedJob.State.ENDED;
+        publishQuotes(now);
         return true;
     }
 
@@ -242,6 +277,7 @@ public final class SearchScheduler {
         line.meterOf(job.kind).onEnded(job.ranNanos);
         completed++;
         fillTurns(now);
+        publishQuotes(now);
     }
 
     /** One that was spared its trial may have been cheap after all. */
@@ -258,6 +294,7 @@ public final class SearchScheduler {
         long now = nanos.getAsLong();
         if (job.isHopeless) refuse(job, TOO_LATE);
         else enter(job, flowFor(job, now), now);
+        publishQuotes(now);
     }
 
     /** Says whether jobs still wait. */
@@ -265,6 +302,7 @@ public final class SearchScheduler {
         long now = nanos.getAsLong();
         reviewIfDue(now);
         if (hasWaiting()) rearrange(now);
+        publishQuotes(now);
         return hasWaiting();
     }
 
@@ -442,14 +480,7 @@ public final class SearchScheduler {
         return true;
     }
 
-    /** How long such a job would wait for its first turn. */
-    public synchronized long waitNanos(SearchJobKind kind, Caller caller) {
-        if (running.size() < threads && !hasWaiting()) return 0;
-        long now = nanos.getAsLong();
-        return line.waitNanos(line.slowestFlowOf(kind, caller, now), now);
-    }
-
-    /** The same for the caller who would wait longest, counting only queues that have formed. */
+    /** How long the caller who would wait longest would wait, counting only queues that have formed. */
     public synchronized long longestWaitNanos(SearchJobKind kind) {
         long longest = 0;
         for (Flow flow : line.flows()) {
@@ -469,7 +500,7 @@ public final class SearchScheduler {
     }
 
     /** By the clock, for the recent searches of the costliest kind. */
-    synchronized double meanJobNanos() {
+    double meanJobNanos() {
         return Math.max(line.meanNanos(SearchJobKind.ROUTED), line.meanNanos(SearchJobKind.WIDE));
     }
 
@@ -478,8 +509,8 @@ public final class SearchScheduler {
         return line.meterOf(kind).waiting;
     }
 
-    public synchronized long refused(SearchJobKind kind) {
-        return line.meterOf(kind).refused;
+    public long refused(SearchJobKind kind) {
+        return line.meterOf(kind).refused.sum();
     }
 
     public synchronized Totals totals() {

@@ -4,6 +4,11 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.DoubleAdder;
+import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
 
 /** The jobs of a {@link SearchScheduler} that have not started: which flow each joins, how long it will wait, and whether it is refused. */
@@ -21,7 +26,7 @@ final class WaitingJobs {
     private final HeavyCallers callers;
     private final List<KindMeter> meters;
     private long reviewedAt;
-    private double refusedNanos;
+    private final DoubleAdder refusedNanos = new DoubleAdder();
 
     WaitingJobs(int threads, HeavyCallers callers, long now) {
         this.callers = callers;
@@ -40,12 +45,16 @@ final class WaitingJobs {
 
     /** What the refused jobs would have cost. */
     double refusedNanos() {
-        return refusedNanos;
+        return refusedNanos.sum();
     }
 
     Flow flowOf(SearchJobKind kind, Caller caller, int level, boolean ofCrowd, long now) {
+        return flowByName(kind, callers.nameOf(caller, now), level, ofCrowd, now);
+    }
+
+    /** The name is a heavy caller's, or null for all others. */
+    private Flow flowByName(SearchJobKind kind, @Nullable Caller name, int level, boolean ofCrowd, long now) {
         Flow common = flowOf(new Flow.Key(null, kind, level, ofCrowd), now);
-        Caller name = callers.nameOf(caller, now);
         if (name == null) return common;
         Flow own = flowOf(new Flow.Key(name, kind, level, ofCrowd), now);
         // Dividing a short queue would spare nobody much, and hide its length from those who ask for a quote.
@@ -61,16 +70,33 @@ final class WaitingJobs {
         return known != null ? known : flows.computeIfAbsent(key, _ -> new Flow(key, now));
     }
 
-    Flow firstFlowOf(SearchJobKind kind, Caller caller, long now) {
-        return flowOf(kind, caller, 0, false, now);
+    /** For a time when no thread is free. */
+    Quotes quotes(long now) {
+        Set<Caller> names = new LinkedHashSet<>();
+        for (Flow flow : flows.values()) {
+            Caller name = flow.key.caller();
+            if (name != null && name.equals(callers.nameOf(name, now))) names.add(name);
+        }
+        Map<Caller, Quotes.Quote> ofHeavyCallers = new HashMap<>();
+        for (Caller name : names) ofHeavyCallers.put(name, quoteFor(name, now));
+        return new Quotes(quoteFor(null, now), ofHeavyCallers);
     }
 
-    /** Of those that a call of that kind may join. */
-    Flow slowestFlowOf(SearchJobKind kind, Caller caller, long now) {
-        Flow own = firstFlowOf(kind, caller, now);
-        if (kind != SearchJobKind.ROUTED || meterOf(SearchJobKind.UNROUTED).meanNanos() == 0) return own;
-        Flow unrouted = firstFlowOf(SearchJobKind.UNROUTED, caller, now);
-        return waitNanos(unrouted, now) > waitNanos(own, now) ? unrouted : own;
+    private Quotes.Quote quoteFor(@Nullable Caller name, long now) {
+        Flow routed = slowestRoutedFlowOf(name, now);
+        Flow wide = flowByName(SearchJobKind.WIDE, name, 0, false, now);
+        double ofRouted = levelOf(routed, now);
+        double ofWide = levelOf(wide, now);
+        Congestion.Scope scope = Congestion.Scope.of((ofRouted > ofWide ? routed : wide).key.caller());
+        return new Quotes.Quote(waitNanos(routed, now), waitNanos(wide, now), new Congestion(ofRouted, ofWide, scope));
+    }
+
+    /** Of those that a call which other nodes know as routed may join. */
+    private Flow slowestRoutedFlowOf(@Nullable Caller name, long now) {
+        Flow routed = flowByName(SearchJobKind.ROUTED, name, 0, false, now);
+        if (meterOf(SearchJobKind.UNROUTED).meanNanos() == 0) return routed;
+        Flow unrouted = flowByName(SearchJobKind.UNROUTED, name, 0, false, now);
+        return waitNanos(unrouted, now) > waitNanos(routed, now) ? unrouted : routed;
     }
 
     long waitNanos(Flow flow, long now) {
@@ -84,14 +110,6 @@ final class WaitingJobs {
             if (other.key.kind() == flow.key.kind() && !other.fresh.isEmpty() && !other.equals(flow)) sharing++;
         }
         return sharing * Math.min(meter.meanNanos(), (double) meter.slowNanos()) / threads;
-    }
-
-    Congestion congestionFor(Caller caller, long now) {
-        Flow routed = slowestFlowOf(SearchJobKind.ROUTED, caller, now);
-        Flow wide = firstFlowOf(SearchJobKind.WIDE, caller, now);
-        double ofRouted = levelOf(routed, now);
-        double ofWide = levelOf(wide, now);
-        return new Congestion(ofRouted, ofWide, Congestion.Scope.of((ofRouted > ofWide ? routed : wide).key.caller()));
     }
 
     private double levelOf(Flow flow, long now) {
@@ -108,9 +126,10 @@ final class WaitingJobs {
         return flow.fresh.size() < MOST_SLOW_JOBS * threads;
     }
 
+    /** It needs no lock. */
     void countRefusal(SearchJobKind kind, double jobs) {
-        meterOf(kind).refused++;
-        refusedNanos += jobs * meanNanos(kind);
+        meterOf(kind).refused.increment();
+        refusedNanos.add(jobs * meanNanos(kind));
     }
 
     /** Of the costliest kind that other nodes know as this one. */

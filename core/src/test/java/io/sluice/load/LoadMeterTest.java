@@ -1,5 +1,7 @@
 package io.sluice.load;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.id.ShardId;
@@ -17,6 +19,24 @@ class LoadMeterTest {
     private final SearchScheduler scheduler = new SearchScheduler(2, () -> now, () -> false);
     private final LoadMeter meter = new LoadMeter(scheduler, () -> now);
 
+    /** A search thread may lose its processor while it has one of them, and all that wait are then woken one at a time. */
+    @Test
+    void aCallIsQuotedAndAnsweredAndASearchRefusedWhileTheLocksAreTaken() throws Exception {
+        work(1_000, 10, SearchJobKind.WIDE);
+        for (int i = 0; i < 60; i++) start(SearchJobKind.WIDE);
+        FutureTask<Congestion> call = new FutureTask<>(() -> {
+            meter.onRefused(true, 8);
+            assertThat(meter.expectedWait(true, Caller.NONE).nowNanos()).isGreaterThan(200 * MILLI);
+            return meter.congestion(true, Caller.NONE, 1);
+        });
+        synchronized (meter) {
+            synchronized (scheduler) {
+                Thread.ofPlatform().daemon().start(call);
+                assertThat(call.get(1, TimeUnit.MINUTES).wide()).isGreaterThan(Congestion.FULL);
+            }
+        }
+    }
+
     @Test
     void aQuoteCountsTheJobsAheadAndHowLongTheFirstHasRun() {
         work(1_000, 10, SearchJobKind.WIDE);
@@ -24,6 +44,7 @@ class LoadMeterTest {
         for (int i = 0; i < 9; i++) start(SearchJobKind.WIDE);
         assertThat(meter.expectedWait(true, Caller.NONE).nowNanos()).isBetween(39 * MILLI, 40 * MILLI);
         now += 300 * MILLI;
+        scheduler.tick();
         assertThat(meter.expectedWait(true, Caller.NONE).nowNanos()).isBetween(339 * MILLI, 340 * MILLI);
         assertThat(meter.expectedWait(false, Caller.NONE).nowNanos()).isZero();
     }

@@ -1,5 +1,6 @@
 package io.sluice.load;
 
+import java.util.Random;
 import static io.sluice.load.SearchJobKind.ROUTED;
 import static io.sluice.load.SearchJobKind.WIDE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -160,6 +161,23 @@ class SearchSchedulerTest {
         assertThat(routed.refused).isZero();
         assertThat(routed.millis(99)).isLessThan(25);
         assertThat(flood.refused).isPositive();
+    }
+
+    /** As when several servers of one shop send its searches. Eight of them are each just about heavy. */
+    @ParameterizedTest
+    @CsvSource({"5, false", "8, false", "5, true", "8, true"})
+    void equalCallersWaitEqually(int callers, boolean withALightOne) {
+        QueueRig large = new QueueRig(8);
+        Random lots = new Random(3);
+        Client shop = large.client(WIDE, 2.2).sending(2_000);
+        shop.caller = () -> new Caller("shop", "server " + lots.nextInt(callers), "");
+        if (withALightOne) large.client(ROUTED, 1).sending(3).caller = () -> new Caller("monitor", "", "");
+        large.run(5);
+        shop.sending(4_400);
+        large.run(3);
+        large.run(5);
+        assertThat(shop.answered()).isGreaterThan(5 * 3_400);
+        assertThat(shop.millis(99)).isLessThan(withALightOne ? 300 : 160);
     }
 
     @Test

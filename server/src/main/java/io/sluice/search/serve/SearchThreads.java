@@ -123,6 +123,7 @@ public final class SearchThreads implements AutoCloseable {
      * replication, and a helper leaves after its present step once they are needed.
      */
     boolean lend(BooleanSupplier step) {
+        if (!queue.hasFreeThread()) return false;
         synchronized (queue) {
             if (!hasRoomForHelpers(1)) return false;
             helping++;

@@ -1,0 +1,26 @@
+package io.sluice.load;
+
+import java.util.Map;
+
+/**
+ * What a {@link SearchScheduler}'s queues held for each caller a moment ago. Every call reads this twice, and so takes no lock for it:
+ * see journal/lock-convoy.md.
+ *
+ * @param ofHeavyCallers by the names that {@link HeavyCallers} gives them
+ */
+record Quotes(Quote common, Map<Caller, Quote> ofHeavyCallers) {
+    /** A thread is free. */
+    static final Quotes NO_WAIT = new Quotes(new Quote(0, 0, Congestion.NONE), Map.of());
+
+    record Quote(long routedNanos, long wideNanos, Congestion congestion) {
+        long waitNanos(SearchJobKind kind) {
+            return kind == SearchJobKind.WIDE ? wideNanos : routedNanos;
+        }
+    }
+
+    Quote of(Caller caller) {
+        if (ofHeavyCallers.isEmpty()) return common;
+        Quote ofId = ofHeavyCallers.get(caller);
+        return ofId != null ? ofId : ofHeavyCallers.getOrDefault(caller.withoutId(), common);
+    }
+}
