@@ -13,10 +13,8 @@ final class Lenience {
     private static final double FIRST_IN_AN_OUTAGE = 2.4;
     private static final double IN_A_SURGE = 0.6;
 
-    /** The wait of routed searches is twice what their level says while a node collects garbage or compiles. */
+    /** Only for routed searches, whose wait is twice what their level says while a node collects garbage or compiles. */
     private static final double LAST = 0.35;
-
-    private static final double LAST_FOR_WIDE = 0.4;
 
     /** For a change of 1, if all are refused. */
     private static final double FALL_NANOS = 0.5e9;
@@ -47,7 +45,7 @@ final class Lenience {
     }
 
     double forWide() {
-        return Math.max(value, LAST_FOR_WIDE);
+        return Math.max(value, IN_A_SURGE);
     }
 
     /** The worst levels are as the nodes reported them. */

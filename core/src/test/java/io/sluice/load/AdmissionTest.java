@@ -79,6 +79,15 @@ class AdmissionTest {
 
     /** As when waiting searches hold all of the clients' connections. */
     @Test
+    void aQueueThatStandsIsShortenedThoughThisEntranceSeesNoSurge() {
+        Congestion standing = new Congestion(0, 1.1, Scope.EVERYBODY);
+        for (int i = 0; i < 100; i++) report(ALL, standing);
+        assertThat(share(WIDE, ALL)).isOne();
+        for (int i = 0; i < 300; i++) report(ALL, standing);
+        assertThat(share(WIDE, ALL)).isLessThan(0.1);
+    }
+
+    @Test
     void aQueueThatStandsInAnOutageIsShortenedThoughItHasStoppedGrowing() {
         admission.setAbsentShare(1.0 / 3);
         traffic(5_000, 1);

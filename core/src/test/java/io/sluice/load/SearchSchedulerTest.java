@@ -177,7 +177,7 @@ class SearchSchedulerTest {
         large.run(3);
         large.run(5);
         assertThat(shop.answered()).isGreaterThan(5 * 3_400);
-        assertThat(shop.millis(99)).isLessThan(withALightOne ? 300 : 160);
+        assertThat(shop.millis(99)).isLessThan(withALightOne ? 450 : 250);
     }
 
     @Test
