@@ -8,9 +8,8 @@ import java.util.Map;
  *
  * @param ofHeavyCallers by the names that {@link HeavyCallers} gives them
  */
-record Quotes(Quote common, Map<Caller, Quote> ofHeavyCallers) {
-    /** A thread is free. */
-    static final Quotes NO_WAIT = new Quotes(new Quote(0, 0, Congestion.NONE), Map.of());
+record Quotes(boolean threadIsFree, Quote common, Map<Caller, Quote> ofHeavyCallers) {
+    static final Quotes NO_WAIT = new Quotes(true, new Quote(0, 0, Congestion.NONE), Map.of());
 
     record Quote(long routedNanos, long wideNanos, Congestion congestion) {
         long waitNanos(SearchJobKind kind) {
@@ -18,8 +17,12 @@ record Quotes(Quote common, Map<Caller, Quote> ofHeavyCallers) {
         }
     }
 
+    boolean hasHeavyCallers() {
+        return !ofHeavyCallers.isEmpty();
+    }
+
     Quote of(Caller caller) {
-        if (ofHeavyCallers.isEmpty()) return common;
+        if (!hasHeavyCallers()) return common;
         Quote ofId = ofHeavyCallers.get(caller);
         return ofId != null ? ofId : ofHeavyCallers.getOrDefault(caller.withoutId(), common);
     }

@@ -36,7 +36,7 @@ public final class SearchScheduler {
     /** The same for one that has started over, since all who must do so wait for its seat. */
     private static final long PASSED_OVER_AGAIN_NANOS = 125_000_000;
 
-    /** Quotes are kept for so long, unless the queue has changed by an eighth. */
+    /** Quotes for heavy callers are dear to work out, so they are kept for this long. */
     private static final long QUOTES_KEPT_NANOS = 1_000_000;
 
     private static final String TOO_LATE =
@@ -64,9 +64,7 @@ public final class SearchScheduler {
     private long completed;
     private volatile long workedNanos;
     private volatile Quotes quotes = Quotes.NO_WAIT;
-    private volatile boolean hasFreeThread = true;
     private long quotedAt;
-    private int waitingWhenQuoted;
 
     /** The last says whether the jobs under way hold so much memory that few should grow. */
     public SearchScheduler(int threads, LongSupplier nanos, BooleanSupplier shortOfMemory) {
@@ -94,20 +92,15 @@ public final class SearchScheduler {
 
     /** Whether a job would start at once. It takes no lock. */
     public boolean hasFreeThread() {
-        return hasFreeThread;
+        return quotes.threadIsFree();
     }
 
     /** Every change of the queues ends with this. */
     private void publishQuotes(long now) {
-        boolean wasFree = hasFreeThread;
         boolean free = running.size() < threads && !hasWaiting();
-        if (free && wasFree) return;
-        int waiting = line.waiting();
-        if (free == wasFree && now - quotedAt < QUOTES_KEPT_NANOS && 8 * Math.abs(waiting - waitingWhenQuoted) <= waiting) return;
+        if (free ? hasFreeThread() : now - quotedAt < QUOTES_KEPT_NANOS && quotes.hasHeavyCallers()) return;
         quotes = free ? Quotes.NO_WAIT : line.quotes(now);
-        hasFreeThread = free;
         quotedAt = now;
-        waitingWhenQuoted = waiting;
     }
 
     /** For a search that was refused where it entered, and would have made about so many jobs. */

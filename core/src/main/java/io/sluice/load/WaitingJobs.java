@@ -79,7 +79,7 @@ final class WaitingJobs {
         }
         Map<Caller, Quotes.Quote> ofHeavyCallers = new HashMap<>();
         for (Caller name : names) ofHeavyCallers.put(name, quoteFor(name, now));
-        return new Quotes(quoteFor(null, now), ofHeavyCallers);
+        return new Quotes(false, quoteFor(null, now), ofHeavyCallers);
     }
 
     private Quotes.Quote quoteFor(@Nullable Caller name, long now) {
