@@ -71,6 +71,12 @@ find_flags_of_a_node() {
   # That much lasts a busy core some seconds. More would only take memory from the index's files.
   young_bytes=$((threads << 28))
   young_bytes=$((young_bytes < heap_bytes / 2 ? young_bytes : heap_bytes / 2))
+  if ((threads >= 8 && heap_bytes >= 4 << 30)); then
+    # So many threads keep a pause under a routed search's p99, if it has only a small part of the old generation to compact.
+    # A smaller young generation leaves the old one room for garbage, without which it is marked all the time (journal/the-peak.md).
+    collector+=(-XX:MaxGCPauseMillis=25 -XX:G1MixedGCCountTarget=16)
+    young_bytes=$((young_bytes < heap_bytes / 4 ? young_bytes : heap_bytes / 4))
+  fi
   collector+=("-XX:MaxNewSize=$young_bytes" -XX:+UseTransparentHugePages)
   # Caches alone can pass 35%. Marking waits for what a smaller young generation leaves free (journal/one-trip-facets.md).
   marking_percent=$((85 - 100 * young_bytes / heap_bytes))

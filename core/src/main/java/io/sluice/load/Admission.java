@@ -138,7 +138,8 @@ public final class Admission {
         return Math.max(known.routed(), known.wide());
     }
 
-    private boolean isCalm() {
+    /** Whether no shard is full, for any caller. */
+    public boolean isCalm() {
         return common.isEmpty() && ofHeavyCallers.isEmpty();
     }
 

@@ -80,7 +80,9 @@ final class FullShards {
         for (ShardId shard : shards) {
             Congestion own = of(shard);
             if (own.isFull())
-                level = Math.max(level, Math.max(own.routed() / lenience.forRouted(), surged ? worstWide / lenience.forWide() : 0));
+                level = Math.max(
+                        level,
+                        Math.max(own.routed() / lenience.forRouted(), surged ? worstWide / lenience.forWide() : 0));
         }
         return level;
     }
@@ -102,7 +104,9 @@ final class FullShards {
             Congestion said = report.said;
             long age = Math.max(0, now - report.saidAt);
             report.left = new Congestion(
-                    faded(said.routed(), lenience.forRouted(), age), faded(said.wide(), lenience.forWide(), age), said.scope());
+                    faded(said.routed(), lenience.forRouted(), age),
+                    faded(said.wide(), lenience.forWide(), age),
+                    said.scope());
         }
         byShard.values().removeIf(report -> !report.left.isFull());
         byNode.values().removeIf(report -> !report.left.isFull());

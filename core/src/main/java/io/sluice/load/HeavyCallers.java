@@ -39,7 +39,8 @@ final class HeavyCallers {
         void onArrival(Caller name, long now) {
             if (total < LEAST_JOBS) return;
             int own = of(name);
-            // That many are waiting for the caller of a typical job. Chance alone leaves an equal some square roots below it.
+            // That many are waiting for the caller of a typical job. Chance alone leaves an equal some square roots
+            // below it.
             double typical = (double) sumOfSquares / total;
             if (own < Math.min(typical / 2, typical - 3 * Math.sqrt(typical)) || (own == 0 && 2 * typical > total)) {
                 hasLightCaller = true;

@@ -1,15 +1,15 @@
 package io.sluice.load;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.DoubleAdder;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The jobs of a {@link SearchScheduler} that have not started: which flow each joins, how long it will wait, and whether it is refused. */
 final class WaitingJobs {

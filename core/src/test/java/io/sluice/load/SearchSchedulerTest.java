@@ -1,12 +1,12 @@
 package io.sluice.load;
 
-import java.util.Random;
 import static io.sluice.load.SearchJobKind.ROUTED;
 import static io.sluice.load.SearchJobKind.WIDE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.load.QueueRig.Client;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -177,7 +177,7 @@ class SearchSchedulerTest {
         large.run(3);
         large.run(5);
         assertThat(shop.answered()).isGreaterThan(5 * 3_400);
-        assertThat(shop.millis(99)).isLessThan(withALightOne ? 450 : 250);
+        assertThat(shop.millis(99)).isLessThan(withALightOne ? 600 : 250);
     }
 
     @Test

@@ -100,6 +100,7 @@ public final class SearchService implements AutoCloseable {
         RemoteSearcher.offer(callReceiver, transport, bodies, LoopBacklog::onCallOnThisThread);
         new Relay(chooser, peers, bodies, budget).offer(transport);
         repeat(peers::pingSilentNodes);
+        repeat(() -> peers.setOwnSearchShare(load.searchShare()));
         NetworkBatching batching = new NetworkBatching("vert.x-event", System::nanoTime);
         repeat(() -> batching.observe(load.isFull()));
         repeat(fixedViews::closeExpired);

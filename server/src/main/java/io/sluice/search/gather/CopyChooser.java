@@ -3,6 +3,7 @@ package io.sluice.search.gather;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
+import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
 import io.sluice.load.ExpectedWait;
 import io.sluice.search.gather.Selector.Candidate;
@@ -138,9 +139,12 @@ public final class CopyChooser {
     Peer understudyOf(Peer asked, List<Target> targets, ResolvedSearch search) {
         if (!search.task().wide()
                 || search.task().lease() != null
-                || !search.preference().letsPrimaryStandIn()
-                || random.getAsLong() % PracticeCall.ONE_IN != 0) return null;
+                || !search.preference().letsPrimaryStandIn()) return null;
+        long draw = random.getAsLong();
+        if (draw % PracticeCall.ONE_IN_WHILE_BUSY != 0) return null;
         Layout layout = cluster.layout();
+        if (draw % PracticeCall.ONE_IN != 0
+                && !needsMorePractice(targets.getFirst().shard().id(), layout)) return null;
         String primary = null;
         for (Target target : targets) {
             Layout.Assignment placed = layout.shards().get(target.shard().id());
@@ -149,6 +153,15 @@ public final class CopyChooser {
             primary = placed.primary();
         }
         return primary == null || primary.equals(asked.name) ? null : peers.get(primary);
+    }
+
+    /** This node's own load stands for the replicas'. A primary that already draws lots has real searches. */
+    private boolean needsMorePractice(ShardId shard, Layout layout) {
+        Layout.Assignment placed = layout.shards().get(shard);
+        return peers.ownSearchShare() >= PracticeCall.BUSY_SHARE
+                && placed != null
+                && layout.missingReplicas(placed) == 0
+                && peers.admission().isCalm();
     }
 
     /** If not, its index is new or deleted, and this node's catalog or layout will soon say so. */

@@ -79,6 +79,7 @@ public final class Peers {
     private volatile long calledOtherAt;
     private volatile boolean inOutage;
     private volatile double absentShare;
+    private volatile double ownSearchShare;
 
     /** The executor runs its tasks one {@link #TICK} later. */
     public Peers(
@@ -147,6 +148,15 @@ public final class Peers {
     /** Whether clients have brought this node searches for other nodes within the last second or two. */
     public boolean callsOthers() {
         return now() - calledOtherAt < LATELY_NANOS;
+    }
+
+    /** Of this node's processors' time, what searches have lately taken. */
+    public void setOwnSearchShare(double share) {
+        ownSearchShare = share;
+    }
+
+    double ownSearchShare() {
+        return ownSearchShare;
     }
 
     public void release(String node, String leaseId) {

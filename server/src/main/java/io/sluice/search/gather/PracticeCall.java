@@ -12,6 +12,14 @@ record PracticeCall(CompletableFuture<?> reply) implements Peers.Listener {
     /** Six a second for each group at the standard traffic. */
     static final int ONE_IN = 64;
 
+    /**
+     * While searches take this much of a node's processors, the last replica of a group could not wait for its primary's caches to fill.
+     * With one call in 64, a search of a large shard costs the primary twice what it costs a replica (journal/the-peak.md).
+     */
+    static final double BUSY_SHARE = 0.25;
+
+    static final int ONE_IN_WHILE_BUSY = 8;
+
     /** A primary that has anything better to do declines. */
     static void send(Peers peers, Peer primary, NodeQuery query, long deadlineNanos) {
         CompletableFuture<?> reply = primary.host.query(query, ExpectedWait.NOTICEABLE_NANOS);

@@ -164,6 +164,16 @@ class CopyChooserTest implements LocalCopies {
         assertThat(understudies("_replica")).isEmpty();
     }
 
+    @Test
+    void itPractisesMoreWhileTheNodesAreBusyAndStillHaveRoom() {
+        wide = true;
+        peers.setOwnSearchShare(0.4);
+        assertThat(understudies("")).hasSize(80);
+        Congestion full = new Congestion(0, 0.5, Congestion.Scope.EVERYBODY);
+        peers.admission().onAnswered(SearchJobKind.WIDE, "other", () -> List.of(shard.id()), Caller.NONE, full);
+        assertThat(understudies("")).hasSize(10);
+    }
+
     private List<String> understudies(String preference) {
         return LongStream.range(0, 10 * PracticeCall.ONE_IN)
                 .mapToObj(draw -> new CopyChooser(view, this, peers, () -> draw)
