@@ -22,8 +22,7 @@ final class HeavyCallers {
         private long lightCallerAt;
 
         void change(Caller name, int jobs) {
-            long now = of(name) + jobs;
-            sumOfSquares += now * now - (now - jobs) * (now - jobs);
+            sumOfSquares += (2L * of(name) + jobs) * jobs;
             total += jobs;
             waiting.merge(name, jobs, (before, more) -> before + more == 0 ? null : before + more);
         }

@@ -3,6 +3,7 @@ package io.sluice.load;
 import io.sluice.id.ShardId;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -64,7 +65,8 @@ public final class LoadMeter {
     /** For a search that has just come. */
     public ExpectedWait expectedWait(boolean isCostly, Caller caller) {
         long now = nanos.getAsLong();
-        Debt owed = debt.get().duty() == Duty.NONE ? debt.get() : debt.updateAndGet(it -> settled(it, it.duty(), now));
+        Debt owed = lastDebt();
+        if (owed.duty() != Duty.NONE) owed = debt.updateAndGet(it -> settled(it, it.duty(), now));
         Duty duty = owed.duty();
         Quoted lane = isCostly ? costly : cheap;
         long wait = Math.max(scheduler.waitNanos(SearchJobKind.ofSearch(isCostly), caller), owed.nanos());
@@ -86,7 +88,7 @@ public final class LoadMeter {
     public Congestion congestion(boolean isCostly, Caller caller, int shardCount) {
         double usualCount = shardsPerWideCall;
         if (isCostly) shardsPerWideCall = usualCount + (shardCount - usualCount) / 8;
-        double ofShare = SearchJobKind.ofSearch(isCostly).levelOf(debt.get().nanos());
+        double ofShare = SearchJobKind.ofSearch(isCostly).levelOf(lastDebt().nanos());
         return scheduler.congestionFor(caller).withCommon(Math.min(ofShare, Congestion.FULL));
     }
 
@@ -153,6 +155,10 @@ public final class LoadMeter {
                 coldCopies,
                 (int) Math.max(1, Math.round(givenProcessors)),
                 shards.costs(seqNos, indexing, givenProcessors, nanos.getAsLong()));
+    }
+
+    private Debt lastDebt() {
+        return Objects.requireNonNull(debt.get());
     }
 
     private Debt settled(Debt before, Duty next, long now) {
