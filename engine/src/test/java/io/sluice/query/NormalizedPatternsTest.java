@@ -33,6 +33,10 @@ class NormalizedPatternsTest {
              'sound':{'type':'pattern_replace','pattern':'ph','replacement':'f'},
              'once':{'type':'pattern_replace','pattern':'aa','replacement':'a'},
              'spaced':{'type':'pattern_replace','pattern':'[.+]','replacement':' '},
+             'domain':{'type':'pattern_replace','pattern':'^.*@','replacement':''},
+             'tagless':{'type':'pattern_replace','pattern':'<[^>]*>','replacement':''},
+             'initial':{'type':'pattern_replace','pattern':'^(.).* ','replacement':'$1'},
+             'firm':{'type':'pattern_replace','pattern':'inc|ltd','replacement':''},
              'title':{'type':'icu_transform','id':'Any-Title'},
              'six':{'type':'truncate','length':6}}""";
 
@@ -205,6 +209,31 @@ class NormalizedPatternsTest {
             assertThat(found(index, values, clause("wildcard", "k", ofTheTerm))).containsExactly("Phone", "fone");
         assertThat(index.search(clause(type, type.equals("query_string") ? "query" : "k", pattern)))
                 .isEqualTo(Map.of("d0", 1f));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            domain                       ; gmail*   ; ann@gmail.com ; gmailfan@yahoo.com
+            domain sound                 ; gmail*   ; ann@gmail.com ; gmailfan@yahoo.com
+            domain pairs                 ; gmail*   ; ann@gmail.com ; gmailfan@yahoo.com
+            tagless                      ; *b*      ; <i>b</i>      ; <b>x</b>
+            initial                      ; ??????*  ; Moneypenny    ; James Bond
+            firm                         ; *n*      ; nut ltd       ; acme inc
+            sound six                    ; *s*      ; phase         ; telephones
+            elision german_normalization ; q*       ; quai          ; qu'il
+            """)
+    void noPatternFindsTextThatTheNormalizerRemoves(String filters, String pattern, String right, String wrong)
+            throws IOException {
+        List<String> values = List.of(right, wrong);
+        assertThat(found(index(filters, values), values, clause("wildcard", "k", pattern)))
+                .containsExactly(right);
+    }
+
+    /** Shows a known issue. */
+    @Test
+    void aNormalizerThatAlsoRemovesTextHasOnlyTheTerm() throws IOException {
+        assertThat(index("domain sound", List.of("ann@phone.com")).search(clause("wildcard", "k", "p?one.com")))
+                .isEmpty();
     }
 
     /** Shows a known issue of indices from before feature level 4. */

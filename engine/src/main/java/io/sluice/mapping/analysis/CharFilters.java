@@ -15,7 +15,6 @@ import org.apache.lucene.analysis.charfilter.NormalizeCharMap;
 /** Steps that change the text before it is split into tokens. */
 final class CharFilters {
     private static final Pattern ESCAPE = Pattern.compile("\\\\(u[0-9a-fA-F]{4}|.)");
-    private static final Pattern TWO_LETTERS = Pattern.compile("\\p{L}\\P{L}*+\\p{L}");
     private static final int MAX_RULE_LENGTH = 256;
     private static final int LONGEST_UNMETERED_MATCH = 8;
     /** For each tag that is never closed, Lucene looks to the end of the text, which it has read by then. */
@@ -31,15 +30,11 @@ final class CharFilters {
         return switch (type) {
             case "html_strip" -> {
                 Set<String> kept = Set.copyOf(options.texts("escaped_tags"));
-                yield new Step(reader -> withoutHtml(reader, kept), 1, Set.of(Trait.STRIPS_HTML));
+                yield new Step(reader -> withoutHtml(reader, kept), 1, Set.of(Trait.STRIPS_HTML, Trait.REMOVES_TEXT));
             }
             case "icu_normalizer" -> IcuSteps.charNormalizer(options);
             case "mapping" -> mapping(options);
-            case "pattern_replace" ->
-                new Step(
-                        PatternReplace.read(options, true, corrected)::inText,
-                        PatternReplace.GROWTH,
-                        Set.of(Trait.METERED, Trait.JOINS_LETTERS));
+            case "pattern_replace" -> PatternReplace.charFilter(options, corrected);
             default -> throw options.error("has the unsupported type [" + type + "]");
         };
     }
@@ -54,6 +49,7 @@ final class CharFilters {
         var map = new NormalizeCharMap.Builder();
         double growth = 1;
         Set<String> seen = new HashSet<>();
+        Set<Trait> traits = new HashSet<>();
         for (String rule : options.texts("mappings")) {
             int arrow = rule.lastIndexOf("=>");
             String from = arrow < 0 ? "" : unescape(rule.substring(0, arrow).trim());
@@ -62,11 +58,10 @@ final class CharFilters {
             }
             String to = unescape(rule.substring(arrow + 2).trim());
             map.add(from, to);
+            traits.addAll(LettersApart.traitsOfMapping(from, to));
             growth = Math.max(growth, (double) to.length() / from.length());
         }
         NormalizeCharMap rules = map.build();
-        Set<Trait> traits = new HashSet<>();
-        if (seen.stream().anyMatch(TWO_LETTERS.asPredicate())) traits.add(Trait.JOINS_LETTERS);
         if (seen.stream().allMatch(from -> from.length() <= LONGEST_UNMETERED_MATCH))
             return new Step(reader -> new MappingCharFilter(rules, reader), growth, traits);
         UnaryOperator<Reader> metered = MeteredLookAhead.forRules(seen);

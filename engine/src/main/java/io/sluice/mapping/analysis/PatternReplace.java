@@ -4,6 +4,8 @@ import io.sluice.json.JsonOptions;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
@@ -18,7 +20,7 @@ record PatternReplace(MeteredPattern pattern, Replacement replacement, boolean a
 
     private static final int SLACK = 256;
 
-    static PatternReplace read(JsonOptions options, boolean all, boolean corrected) {
+    private static PatternReplace read(JsonOptions options, boolean all, boolean corrected) {
         MeteredPattern pattern = PatternOptions.compile(
                 options, "pattern", options.requireText("pattern"), PatternOptions.flags(options), corrected);
         try {
@@ -26,6 +28,23 @@ record PatternReplace(MeteredPattern pattern, Replacement replacement, boolean a
         } catch (IllegalArgumentException e) {
             throw options.error("has an invalid [replacement]: " + e.getMessage());
         }
+    }
+
+    static Chain.Filter tokenFilter(JsonOptions options, boolean corrected) {
+        boolean all = options.flag("all", true);
+        PatternReplace rule = read(options, all, corrected);
+        return new Chain.Filter(Chain.Kind.NORMALIZING, rule::inTokens, rule::inTokens, null, traitsOf(options, all));
+    }
+
+    static CharFilters.Step charFilter(JsonOptions options, boolean corrected) {
+        return new CharFilters.Step(read(options, true, corrected)::inText, GROWTH, traitsOf(options, true));
+    }
+
+    private static Set<Trait> traitsOf(JsonOptions options, boolean all) {
+        Set<Trait> traits = EnumSet.of(Trait.METERED);
+        traits.addAll(
+                LettersApart.traitsOfPattern(options.requireText("pattern"), options.text("replacement", ""), all));
+        return traits;
     }
 
     TokenStream inTokens(TokenStream tokens) {

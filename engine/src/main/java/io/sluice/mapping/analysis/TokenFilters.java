@@ -86,7 +86,8 @@ final class TokenFilters {
             case "elision" -> {
                 CharArraySet given = new CharArraySet(options.words("articles"), options.flag("articles_case", false));
                 yield normalizing(
-                        in -> new ElisionFilter(in, given.isEmpty() ? FrenchAnalyzer.DEFAULT_ARTICLES : given));
+                                in -> new ElisionFilter(in, given.isEmpty() ? FrenchAnalyzer.DEFAULT_ARTICLES : given))
+                        .with(Trait.REMOVES_TEXT);
             }
             case "apostrophe" -> other(ApostropheFilter::new);
             case "reverse" -> other(ReverseStringFilter::new);
@@ -124,7 +125,9 @@ final class TokenFilters {
             }
             case "truncate" -> {
                 int length = options.integer("length", 10, 1, Integer.MAX_VALUE);
-                yield normalizing(in -> new TruncateTokenFilter(in, length)).with(Trait.TRUNCATES);
+                yield normalizing(in -> new TruncateTokenFilter(in, length))
+                        .with(Trait.TRUNCATES)
+                        .with(Trait.REMOVES_TEXT);
             }
             case "edge_ngram" -> grams(Grams.ofEdges(options), options, true);
             case "ngram" -> grams(Grams.of(options, maxNgramDiff), options, false);
@@ -141,13 +144,7 @@ final class TokenFilters {
                                 .with(Trait.SHIFTS_NODES)
                                 .onGraph(LEFT_OUT);
             case "stemmer_override" -> stemmerOverride(options).with(Trait.MULTIPLIES);
-            case "pattern_replace" ->
-                normalizing(
-                                PatternReplace.read(
-                                                options, options.flag("all", true), edition.includes(Edition.SINCE_0_3))
-                                        ::inTokens)
-                        .with(Trait.METERED)
-                        .with(Trait.JOINS_LETTERS);
+            case "pattern_replace" -> PatternReplace.tokenFilter(options, edition.includes(Edition.SINCE_0_3));
             case "pattern_capture" ->
                 other(CaptureFilter.read(options)).with(Trait.METERED).with(Trait.MULTIPLIES);
             case "word_delimiter" ->

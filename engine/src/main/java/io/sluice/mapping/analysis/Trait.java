@@ -42,6 +42,8 @@ public enum Trait {
     JOINS_CJK,
     /** It may change two letters together otherwise than each by itself; see {@link LettersApart}. */
     JOINS_LETTERS,
+    /** It may remove or replace whole parts of a value, which it would not know in their pieces; see {@link LettersApart}. */
+    REMOVES_TEXT,
     /** A rule of its synonyms has CJK characters. */
     CJK_SYNONYMS,
     /** It joins synonyms to their neighbours, and to each other; see {@link SpelledForms}. */
