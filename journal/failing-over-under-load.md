@@ -27,7 +27,7 @@ So a takeover's six requests are a quarter of a second, silence costs 2 s, and a
 
 **We had expected the size of a shard to matter.** It hardly does: the large ones opened 0.1 to 0.7 s after their claims. In one profile of a takeover, opening and flushing had 17 samples and searching 70.
 
-The last 1.3 s on machines was the store. It refused 50 and 29 requests in the first two seconds, and some PUTs of the new writers took over a second. And a node that has had a 503 pauses a second between reads of the catalog, which **a new controller and each new primary must read** before writes resume. The three new writers together made two or three such reads a second.
+The last 1.3 s on machines was the store. It refused 50 and 29 requests in the first two seconds, and some PUTs of the new writers took over a second. And a node that has had a 503 pauses a second between reads of the catalog, which **a new controller and each new primary must read** before writes resume. The whole cluster, with three new writers, read it only two or three times a second, which fits that.
 
 Those reads now skip the pause. The simulator has only the controller's, so that is all that these show. Every node had one 503 shortly before:
 
@@ -35,6 +35,14 @@ Those reads now skip the pause. The simulator has only the controller's, so that
 |---|---|---|
 | Is killed | 1.32; 2.19 | 1.27; 1.67 |
 | Falls silent | 3.46; 3.71 | 2.78; 2.96 |
+
+With no 503 there is nothing to gain, and real processes showed none. Nine nodes shared nine cores under light traffic, and lost the controller's zone with a writer. One cluster of each build, one after the other:
+
+| | 0.6.0 | 3fad6ea2 |
+|---|---|---|
+| Writes resume after a kill, s | 1.79, 1.85 | 1.98, 1.64 |
+| After silence | 3.52 | 3.38 |
+| Routed p99 in the worst second after the fault's own, ms | 118, 142, 99 | 34, 55, 22 |
 
 ## The controller's death
 
@@ -77,13 +85,25 @@ The log was not late: its wait, its PUT and its confirmation had medians of 68, 
 
 A bulk's own connection still waits for the shared loop, once each way.
 
+The same overload then ran on one cluster of each build, for three spells. For the first 95 s of the warm-up we raised the compiler's priority, since nodes of one core otherwise stay cold for minutes.
+
+| | 0.6.0 | 3fad6ea2 |
+|---|---|---|
+| Acknowledgment p99, ms | 272, **352, 410** | 221, 240, **305** |
+| Freshness p99 | 1,171, **1,347, 1,391** | 1,186, **1,210, 1,227** |
+| Searches answered a second | 3,241, 3,252, 3,313 | 2,592, 2,837, 2,904 |
+
+We did not find why the second answered fewer. In the cluster that switched loops, the shared one answered 3,550 a second and their own 3,700.
+
+**The cost** is a hand-off between threads each way. A lone client's get through another node took 4.4 ms against 4.0, and a write 7.6 against 7.9, in the last of ten laps on nodes of two cores that were still compiling. The get was slower in nine laps.
+
 **Refreshes wait for nothing.** From a capture until the last replica had applied it took a median of 203 ms and at most 320 in the overload, and 202 and 318 between overloads. Yet freshness had a p99 of 1,240 to 1,500 ms.
 The rest is the measuring. A marker counts as seen when a poll's answer arrives, polls are searches, and it takes two or three in a row. So that figure follows the routed p99, which was 260 to 530 ms. We left the benchmark as it is.
 On machines of eight cores, before any of this, an overload's acknowledgments had 276 to 326 ms and freshness 1,114.
 
 ## What stands in the way
 
-- **A bulk that needs a lost writer waits for its failover.** That is a second or more of a minute, so no such minute has a p99 of 300 ms.
+- **A bulk that needs a lost writer waits for its failover.** That is a second or more of a minute, so no such minute has a p99 of 300 ms. Writes that it had acknowledged and not published wait as long to be seen: 2.2 to 4.0 s on the nine nodes.
 - A node that has just restarted takes 0.7 to 1.1 s over its first bulk. It is not ready then, but `sluice bench` sends bulks to any node that listens.
 - Silence costs 2 s of the 4. A shorter limit would fail over nodes that only pause.
 - A thread starts with the priority of the one that made it. On one machine of 32, a carrier of virtual threads had a download's low priority. We saw no harm from it, and the JDK lets nobody choose who makes those threads.
