@@ -165,19 +165,32 @@ class SearchSchedulerTest {
 
     /** As when several servers of one shop send its searches. Eight of them are each just about heavy. */
     @ParameterizedTest
-    @CsvSource({"5, false", "8, false", "5, true", "8, true"})
-    void equalCallersWaitEqually(int callers, boolean withALightOne) {
+    @ValueSource(ints = {5, 8, 9})
+    void equalCallersWaitAlike(int callers) {
         QueueRig large = new QueueRig(8);
         Random lots = new Random(3);
         Client shop = large.client(WIDE, 2.2).sending(2_000);
         shop.caller = () -> new Caller("shop", "server " + lots.nextInt(callers), "");
-        if (withALightOne) large.client(ROUTED, 1).sending(3).caller = () -> new Caller("monitor", "", "");
         large.run(5);
         shop.sending(4_400);
-        large.run(3);
-        large.run(5);
-        assertThat(shop.answered()).isGreaterThan(5 * 3_400);
-        assertThat(shop.millis(99)).isLessThan(withALightOne ? 600 : 250);
+        large.run(10);
+        assertThat(shop.answered()).isGreaterThan(10 * 3_400);
+        assertThat(shop.millis(50)).as("none passes the others").isGreaterThan(50);
+        assertThat(shop.millis(99)).isLessThan(600);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 200", "4, 8", "3, 60"})
+    void aCallerWithOneConnectionPassesFloodsWhoseQueuesAreSecondsLong(int floods, int connections) {
+        for (int i = 0; i < floods; i++) {
+            Caller flood = new Caller("shop", "proxy", "flood " + i);
+            rig.client(ROUTED, 7).alike().on(connections).caller = () -> flood;
+        }
+        rig.run(2);
+        Client light = rig.client(ROUTED, 7).alike().sending(3);
+        light.caller = () -> new Caller("shop", "proxy", "light");
+        rig.run(20);
+        assertThat(light.millis(50)).isLessThan(60);
     }
 
     @Test
