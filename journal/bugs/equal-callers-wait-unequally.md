@@ -6,8 +6,10 @@
 
 **Cause.** A caller with an eighth of the waiting jobs got a queue of its own, with as large a share as the common queue that held several others. Its queue drained, it ceased to be heavy, and another took its turn. Each such change also gave the caller a new lenience at each entrance, which began at its highest.
 
-**Fix.** A queue is divided only while some caller has far fewer jobs waiting than the typical one. The common queue then counts as several if it is longer than the heavy callers' own. An entrance has one lenience for all callers.
+**Fix.** The common queue counts as several if it is longer than the heavy callers' own, and an entrance has one lenience for all callers. Eight callers then gave 148 and 412 ms in the rig.
 
-**Cost.** While one caller floods, a burst of the others is refused as soon as in any overload, and no longer from 1.6 times the wait. Beside a light caller, eight equal ones still wait unequally: a p99 of 320 to 515 ms in the rig, against 230.
+The first fix also left a queue undivided until some caller had far fewer jobs waiting than the others. An independent test of the queues found that such a caller then waited behind the whole flood, for 3.5 s, or was refused at the entrance and so never noticed. That rule gained little beside the two above, and is gone.
 
-**Test.** `SearchSchedulerTest.equalCallersWaitEqually`. Its cases with a light caller pass on the old code too.
+**Cost.** While one caller floods, a burst of the others is refused as soon as in any overload, and no longer from 1.6 times the wait.
+
+**Test.** `SearchSchedulerTest.equalCallersWaitAlike`, and `aCallerWithOneConnectionPassesFloodsWhoseQueuesAreSecondsLong` for the first fix.

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -69,12 +70,15 @@ final class PausedPrimaryIT {
         String oldWriter = shop.owner().writer();
 
         String[] methodAndKey = request.split(" ", -1);
+        // A refresh before the pause would publish the write that waits for the log, rightly and in the old term.
+        String keys = request.contains("log") ? "/log/|/packs/" : methodAndKey[1];
         cluster.storeFaults("""
-                {"clients": ["%s"], "methods": ["%s"], "keyPattern": "%s", "hold": true}""".formatted(sleeper, methodAndKey[0], methodAndKey[1]));
+                {"clients": ["%s"], "methods": ["%s"], "keyPattern": "%s", "hold": true}""".formatted(sleeper, methodAndKey[0], keys));
         CompletableFuture<Long> resumedAt = new CompletableFuture<>();
         CompletableFuture<Long> lastWrite = CompletableFuture.supplyAsync(
                 () -> shop.writeThroughPause(sleeper, resumedAt), Thread::startVirtualThread);
-        eventually(() -> assertThat(cluster.storeStats().path("held")).isNotEmpty());
+        eventually(() -> assertThat(cluster.storeStats().path("held").findValuesAsText("key"))
+                .anyMatch(Pattern.compile(methodAndKey[1]).asPredicate()));
         cluster.pause(sleeper);
         String heldKey = cluster.storeStats().path("held").get(0).path("key").asText();
 

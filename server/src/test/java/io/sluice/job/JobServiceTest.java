@@ -256,7 +256,11 @@ class JobServiceTest {
             run.putPart("part", new byte[1]);
             return Json.object();
         });
-        long expiry = job.ending().get().keptFromMillis() + JobSupervisor.KEEP_RESULTS.toMillis();
+        long keptFrom = job.ending().get().keptFromMillis();
+        assertThat(keptFrom - job.ending().get().atMillis())
+                .as("both clocks are right")
+                .isBetween(-60_000L, 60_000L);
+        long expiry = keptFrom + JobSupervisor.KEEP_RESULTS.toMillis();
         second.supervisor().resumeOrphans();
         second.supervisor().sweepResults(clockThatShows(expiry, expiry));
         second.supervisor().sweepResults(clockThatShows(System.currentTimeMillis(), 2 * expiry));
