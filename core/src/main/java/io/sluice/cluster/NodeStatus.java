@@ -120,6 +120,7 @@ public record NodeStatus(
      * @param failure why its disk keeps it out of service, or null
      * @param keepsUpInPart whether it is partial, and would otherwise {@linkplain #keepsUp keep up}. In all else a partial copy shows as
      *     loading, so that nothing relies on it
+     * @param largestFileBytes by which its node reckons its reserve of disk. It is 0 if unknown, as it is below feature level 4
      */
     public record CopyStatus(
             ShardId shard,
@@ -133,7 +134,8 @@ public record NodeStatus(
             long bytesFetched,
             long progress,
             @Nullable String failure,
-            @Tag(1) boolean keepsUpInPart) {
+            @Tag(1) boolean keepsUpInPart,
+            @Tag(2) long largestFileBytes) {
         public static final long NO_PROOF = -1;
 
         /** Proofs come every 3 s. */
@@ -167,7 +169,8 @@ public record NodeStatus(
                     bytesFetched,
                     progress,
                     failure,
-                    false);
+                    false,
+                    0);
         }
 
         /** As it shows while it is partial. */
@@ -184,7 +187,8 @@ public record NodeStatus(
                     bytesFetched,
                     progress,
                     failure,
-                    keepsUp());
+                    keepsUp(),
+                    largestFileBytes);
         }
 
         /** False while it refuses searches. */

@@ -130,8 +130,6 @@ public record StatusDelta(
     /** A copy that only awaits publishing passes for one that serves, so that the planner can still make it the primary. */
     private static CopyStatus blur(CopyStatus copy) {
         if (!copy.following()) return copy;
-        long step = Math.max(1L << 20, Long.highestOneBit(copy.sizeBytes()) / 8);
-        long sizeBytes = Math.ceilDiv(copy.sizeBytes(), step) * step;
         return new CopyStatus(
                 copy.shard(),
                 termOnly(copy.applied()),
@@ -139,11 +137,19 @@ public record StatusDelta(
                 true,
                 copy.keepsUp() ? 0 : CopyStatus.KEEPS_UP_MILLIS,
                 0,
-                sizeBytes,
+                roundUp(copy.sizeBytes(), 1L << 20),
                 copy.bytesBehind() < FAR_BEHIND_BYTES ? 0 : Long.highestOneBit(copy.bytesBehind()),
                 0,
                 0,
-                copy.failure());
+                copy.failure(),
+                false,
+                roundUp(copy.largestFileBytes(), 64L << 20));
+    }
+
+    /** By an eighth at most, or to the least step. */
+    private static long roundUp(long bytes, long leastStep) {
+        long step = Math.max(leastStep, Long.highestOneBit(bytes) / 8);
+        return Math.ceilDiv(bytes, step) * step;
     }
 
     private static CheckpointId termOnly(CheckpointId checkpoint) {

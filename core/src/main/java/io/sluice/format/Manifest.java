@@ -63,6 +63,10 @@ public record Manifest(
         return files.stream().mapToLong(stored -> stored.file().length()).sum();
     }
 
+    public long largestFileBytes() {
+        return files.stream().mapToLong(stored -> stored.file().length()).max().orElse(0);
+    }
+
     public byte[] encode() {
         return Envelope.MANIFEST.wrap(out -> {
             byte[] plain = Records.write(this, new Encoder(out.version())).toBytes();

@@ -35,6 +35,15 @@ class StatusDeltaTest {
         assertThat(sent).hasSameSizeAs(difference(status(0, 1, true), status(0, 1, true)));
     }
 
+    @Test
+    void theControllerLearnsOfTheLargestFileToWithinAnEighth() {
+        CheckpointId at = new CheckpointId(3, 1);
+        long largest = 3_128_000_000L;
+        var copy = new CopyStatus(new ShardId("a", 0), at, at, true, 0, 0, 10L << 30, 0, 0, 0, null, false, largest);
+        NodeStatus told = StatusDelta.forController(StatusDelta.NOTHING.with(List.of(copy), List.of()));
+        assertThat(told.copies().getFirst().largestFileBytes()).isBetween(largest, largest + largest / 8);
+    }
+
     private static byte[] difference(NodeStatus before, NodeStatus after) {
         return Records.toBytes(StatusDelta.between(before, after));
     }

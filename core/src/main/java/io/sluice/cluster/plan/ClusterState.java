@@ -68,8 +68,7 @@ final class ClusterState {
                 shard.highestTerm = Math.max(
                         shard.highestTerm,
                         Math.max(copy.applied().term(), copy.latest().term()));
-                if (copy.serving()) shard.sizeBytes = copy.sizeBytes();
-                shard.weighed |= copy.serving();
+                if (copy.serving()) shard.weigh(copy);
             }
             if (primary != null) shard.highestTerm = Math.max(shard.highestTerm, primary.term());
             if (differ(copy, oldCopies.get(shard.id), it -> it.serving() && it.failure() == null)

@@ -17,7 +17,7 @@ final class FullDisks {
     private static final Logger LOG = LoggerFactory.getLogger(FullDisks.class);
 
     /** A merge takes room for a while, and then frees more. */
-    private static final long PATIENCE_MILLIS = 60_000;
+    static final long PATIENCE_MILLIS = 60_000;
 
     private final Map<NodeState, Long> fullSinceMillis = new HashMap<>();
     private final Map<NodeState, ShardState> leaving = new HashMap<>();
@@ -46,8 +46,7 @@ final class FullDisks {
     }
 
     private static @Nullable ShardState largestThatFitsElsewhere(NodeState node, Collection<NodeState> nodes) {
-        // A smaller one would fit here again as soon as it had gone.
-        long leastBytes = Math.max(0, 4 * node.spareDiskBytes());
+        long leastBytes = node.largestCopyToKeep();
         return node.intended.stream()
                 .filter(shard -> shard.pin == Layout.Pin.NONE && shard.sizeBytes > leastBytes && node.serves(shard))
                 .sorted(Comparator.comparingLong(shard -> -shard.sizeBytes))

@@ -92,7 +92,10 @@ final class Goals {
     }
 
     private @Nullable NodeState choosePrimary(ShardState shard, boolean stayPut) {
-        Predicate<NodeState> canLead = node -> node.isFit() && !shard.avoids(node) && node.hasRoomFor(shard);
+        Predicate<NodeState> suits = node -> node.isFit() && !shard.avoids(node) && node.hasRoomFor(shard);
+        boolean keepsToItsFiles =
+                shard.awaitsSize && everyNode.stream().anyMatch(suits.and(node -> node.stores(shard)));
+        Predicate<NodeState> canLead = keepsToItsFiles ? suits.and(node -> !mustWaitForSize(node, shard)) : suits;
         if (shard.pin == Pin.COPIES_AND_PRIMARY) {
             if (!shard.goal().isEmpty() && canLead.test(shard.goal().getFirst()))
                 return shard.goal().getFirst();
@@ -207,7 +210,12 @@ final class Goals {
     }
 
     private static boolean canKeep(NodeState node, ShardState shard) {
-        return !node.draining && (node.holds(shard) || (node.canLoad() && node.hasRoomFor(shard)));
+        return !node.draining
+                && (node.holds(shard) || (node.canLoad() && node.hasRoomFor(shard) && !mustWaitForSize(node, shard)));
+    }
+
+    private static boolean mustWaitForSize(NodeState node, ShardState shard) {
+        return shard.awaitsSize && !node.stores(shard) && !node.intended.contains(shard);
     }
 
     private static int zoneMates(NodeState node, List<NodeState> others) {

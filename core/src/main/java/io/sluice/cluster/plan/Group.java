@@ -138,7 +138,18 @@ final class Group {
     }
 
     boolean hasRoomFor(ShardState shard) {
-        return writer == null || writer.hasRoomFor(shard);
+        return (writer == null || writer.hasRoomFor(shard)) && !isTooSmallFor(shard);
+    }
+
+    /** One copy can be on a borrowed node. With more, the shard is better off in another group. */
+    boolean isTooSmallFor(ShardState shard) {
+        return copiesWithoutRoom(shard) > 1;
+    }
+
+    /** Of those that its members should hold. */
+    int copiesWithoutRoom(ShardState shard) {
+        int withRoom = count(members, node -> node.hasRoomFor(shard) && !node.isOverfilledBy(shard));
+        return Math.max(0, Math.min(shard.wantedReplicas + 1, members.size()) - withRoom);
     }
 
     /**

@@ -17,6 +17,8 @@ final class HomeGroups {
         if (groups.isEmpty()) return;
         Comparator<Group> preference = Comparator.comparingInt((Group group) -> -copiesIn(group, shard))
                 .thenComparingInt(group -> -Group.count(group.members, shard::startsBeside))
+                // Its size is unknown as yet, and the group that has lost it is the likeliest to have room.
+                .thenComparingInt(group -> shard.missing && !shard.weighed ? group.siblingsOf(shard) : 0)
                 .thenComparingInt(group -> group.shards.size())
                 .thenComparingInt(group -> group.siblingsOf(shard));
         Group best = Collections.min(groups, preference);
@@ -64,7 +66,7 @@ final class HomeGroups {
                 .allMatch(shard -> shard.weighed || group.members.stream().noneMatch(node -> node.stores(shard)));
     }
 
-    private static int copiesIn(Group group, ShardState shard) {
+    static int copiesIn(Group group, ShardState shard) {
         return Group.count(group.members, node -> node.holds(shard) || node.stores(shard));
     }
 }

@@ -60,7 +60,7 @@ final class NodeState {
     /** As {@link ClusterState#changes}, when its status was last gone through. */
     long changesSeen = -1;
 
-    /** Of its intended shards: the bytes that it does not serve yet, and the largest. They are added up once for each plan. */
+    /** Of its intended shards: the bytes that it does not serve yet, and the largest file. They are added up once for each plan. */
     private long incomingBytes;
 
     private long largestBytes;
@@ -97,7 +97,7 @@ final class NodeState {
 
     private void count(ShardState shard) {
         if (!serves(shard)) incomingBytes += shard.sizeBytes;
-        largestBytes = Math.max(largestBytes, shard.sizeBytes);
+        largestBytes = Math.max(largestBytes, shard.largestFileBytes);
     }
 
     /** Whether it is here and will stay. */
@@ -181,23 +181,45 @@ final class NodeState {
             bytesAreKnown = true;
         }
         long neededBytes = incomingBytes + (intended.contains(shard) ? 0 : shard.sizeBytes);
-        long reserveBytes = DiskReserve.bytes(status.totalDiskBytes(), Math.max(largestBytes, shard.sizeBytes));
+        long reserveBytes = DiskReserve.bytes(status.totalDiskBytes(), Math.max(largestBytes, shard.largestFileBytes));
         return status.freeDiskBytes() - reserveBytes >= neededBytes + neededBytes / 4;
     }
 
-    /** It reckons the reserve by the largest shard, and so says this a little before the node refuses writes. */
+    /** It says this a little before the node refuses writes. */
     boolean isDownToReserve() {
         long total = status.totalDiskBytes();
-        long nearly = DiskReserve.floorBytes(total) / 2;
+        long nearly = nearlyFullBytes();
         return total > 0
                 && status.freeDiskBytes() < DiskReserve.bytes(total, Long.MAX_VALUE) + nearly
                 && spareDiskBytes() < nearly;
     }
 
+    boolean isOverfilledBy(ShardState shard) {
+        return intended.contains(shard) && shard.sizeBytes > largestCopyToKeep();
+    }
+
+    /** There is no limit unless it will still be down to its reserve once the copies that are leaving have gone. */
+    long largestCopyToKeep() {
+        if (!isDownToReserve()) return Long.MAX_VALUE;
+        long spareBytes = spareDiskBytes()
+                + assigned.stream()
+                        .filter(shard -> !intended.contains(shard) && serves(shard))
+                        .mapToLong(shard -> shard.sizeBytes)
+                        .sum();
+        // One of that size would fit here again as soon as it had gone.
+        return spareBytes < nearlyFullBytes() ? Math.max(0, 4 * spareBytes) : Long.MAX_VALUE;
+    }
+
+    private long nearlyFullBytes() {
+        return DiskReserve.floorBytes(status.totalDiskBytes()) / 2;
+    }
+
     /** What is free beyond the reserve. */
-    long spareDiskBytes() {
-        long largest =
-                assigned.stream().mapToLong(shard -> shard.sizeBytes).max().orElse(0);
+    private long spareDiskBytes() {
+        long largest = assigned.stream()
+                .mapToLong(shard -> shard.largestFileBytes)
+                .max()
+                .orElse(0);
         return status.freeDiskBytes() - DiskReserve.bytes(status.totalDiskBytes(), largest);
     }
 

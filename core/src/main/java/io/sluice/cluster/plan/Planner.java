@@ -10,6 +10,7 @@ import io.sluice.cluster.StatusDelta;
 import io.sluice.id.ShardId;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,6 +38,8 @@ public final class Planner {
     private final ClusterState state;
     private final UnfitWriters unfitWriters = new UnfitWriters();
     private final FullDisks fullDisks = new FullDisks();
+    private final CrampedShards crampedShards;
+    private final UnknownSizes unknownSizes;
     private final CopySteps copySteps = new CopySteps();
     private final RequestShares shares;
     private final Balancer balancer;
@@ -65,6 +68,8 @@ public final class Planner {
         this.absences = new Absences(replaceAfter);
         this.state = new ClusterState(previous, nowMillis);
         this.balancer = new Balancer(state, shares);
+        this.crampedShards = new CrampedShards(state);
+        this.unknownSizes = new UnknownSizes(state);
         this.feedSpread = new FeedSpread(state, shares);
         this.coldStart = new ColdStart(state, nowMillis);
         for (NodeState node : state.nodes.values()) {
@@ -231,6 +236,7 @@ public final class Planner {
         removeLongAbsent(nowMillis);
         state.nodes.values().forEach(NodeState::forgetBytes);
         if (!coldStart.waitsForDisks(nowMillis)) {
+            unknownSizes.review(nowMillis);
             if (nowMillis >= regroupAtMillis) regroup(nowMillis);
             sweep(nowMillis);
             advance(nowMillis);
@@ -271,13 +277,16 @@ public final class Planner {
         List<NodeState> nodes = nodesToSeat(placed);
         if (placed) state.groups.seat(nodes);
         else state.groups.seatAfresh(nodes, state.shards.keySet());
+        if (!placed) unknownSizes.onFirstPlacement(nowMillis);
         Collection<Group> groups = state.groups.all();
         groups.stream().filter(group -> group.needsWholeLook(nowMillis)).forEach(group -> group.electWriter(nowMillis));
         state.shards.values().stream()
                 .filter(shard -> shard.home == null)
+                .sorted(Comparator.comparing(shard -> shard.missing))
                 .forEach(shard -> HomeGroups.house(shard, groups));
         state.shards.values().forEach(shard -> shard.demand.update(shard, nowMillis));
         SearchOnlyNodes.seat(state.nodes.values(), groups);
+        crampedShards.round(nowMillis);
         GroupWeights weights = new GroupWeights(groups);
         HomeGroups.balance(groups, weights);
         balancer.round(weights, nowMillis);

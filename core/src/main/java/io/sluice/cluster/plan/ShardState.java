@@ -2,6 +2,7 @@ package io.sluice.cluster.plan;
 
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Layout.Pin;
+import io.sluice.cluster.NodeStatus.CopyStatus;
 import io.sluice.cluster.NodeStatus.PrimaryState;
 import io.sluice.cluster.NodeStatus.PrimaryStatus;
 import io.sluice.id.ShardId;
@@ -23,8 +24,17 @@ final class ShardState {
     int wantedReplicas;
     long sizeBytes;
 
+    /** What a node's reserve is reckoned by. It is the whole size if the copies do not tell it. */
+    long largestFileBytes;
+
     /** Whether a copy has told its size. */
     boolean weighed;
+
+    /** While it does, nobody can tell whether a node has room for it; see {@link UnknownSizes}. */
+    boolean awaitsSize;
+
+    /** Whether a restart of the whole cluster found it on no disk, though it found others of its index. */
+    boolean missing;
 
     long highestTerm;
     final ShardDemand demand = new ShardDemand();
@@ -78,6 +88,12 @@ final class ShardState {
     ShardState(ShardId id, int wantedReplicas) {
         this.id = id;
         this.wantedReplicas = wantedReplicas;
+    }
+
+    void weigh(CopyStatus copy) {
+        sizeBytes = copy.sizeBytes();
+        largestFileBytes = copy.largestFileBytes() == 0 ? sizeBytes : Math.min(sizeBytes, copy.largestFileBytes());
+        weighed = true;
     }
 
     /** The primary's node comes first. */

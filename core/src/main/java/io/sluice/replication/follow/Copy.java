@@ -1,6 +1,7 @@
 package io.sluice.replication.follow;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Formats;
 import io.sluice.blob.BlobException;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Head;
@@ -408,7 +409,9 @@ public final class Copy {
                 current == null ? 0 : current.bytesBehind(),
                 current == null ? 0 : current.bytesFetched(),
                 progress(current),
-                failures >= FAILURES_TO_REPORT ? failure : null);
+                failures >= FAILURES_TO_REPORT ? failure : null,
+                false,
+                applied != null && Formats.atLevel(Formats.LINEAGE_LEVEL) ? applied.largestFileBytes() : 0);
     }
 
     private long progress(@Nullable CheckpointLoader current) {

@@ -36,6 +36,12 @@ public final class FakeReplication {
         /** The bytes a second that are offered to each shard. */
         final Map<ShardId, Long> feeds = new HashMap<>();
 
+        /** If it is set, each node has so much for its shards' folders, and deletes those that are spare. */
+        long usableDiskBytes;
+
+        /** Of any shard, or 0 if copies do not tell it. */
+        long largestFileBytes;
+
         int seals;
         int downloads;
         /** Of a shard's searches, those that its primary answers. */
@@ -111,6 +117,7 @@ public final class FakeReplication {
                 copies.add(partial ? follow(shard).asPartial() : follow(shard));
                 if (bucket.traits.containsKey(shard)) costs.put(shard, cost(shard, order));
             }
+            if (bucket.usableDiskBytes > 0) tendDisk(layout);
             return new NodeStatus(
                     storeFailingMillis,
                     freeDiskBytes,
@@ -125,6 +132,20 @@ public final class FakeReplication {
                             ? List.of(NodeStatus.Problem.hungDisk("hung"))
                             : reportsSlowness ? List.of(NodeStatus.Problem.slowness("slow")) : List.of());
         }
+    }
+
+    private void tendDisk(Layout layout) {
+        disk.removeIf(shard -> {
+            Assignment order = layout.shards().get(shard);
+            return order != null
+                    && order.primary() != null
+                    && order.loading().isEmpty()
+                    && !order.copies().contains(name);
+        });
+        long used =
+                disk.stream().mapToLong(shard -> bucket.traitsOf(shard).bytes()).sum();
+        freeDiskBytes = Math.max(0, bucket.usableDiskBytes - used);
+        busy |= disk.size() > stepsLeft.size();
     }
 
     private ShardCost cost(ShardId shard, Assignment order) {
@@ -212,6 +233,8 @@ public final class FakeReplication {
                 bytesBehind,
                 bytesFetched,
                 bytesFetched,
-                diskFailed ? "no space left" : !loaded && damaged.test(shard) ? "bad checksum" : null);
+                diskFailed ? "no space left" : !loaded && damaged.test(shard) ? "bad checksum" : null,
+                false,
+                bucket.largestFileBytes);
     }
 }
