@@ -43,19 +43,12 @@ find_module_jars() {
 
 # Sets compiler and collector to a node's JVM flags. The argument is its heap, or empty for the JVM's default.
 find_flags_of_a_node() {
-  local heap_bytes threads young_bytes marking_percent loops
+  local heap_bytes threads young_bytes marking_percent
   # Inlining less halves the compiler's work. The depth stays, since a read outside the heap is nine calls deep.
   # Code that is seldom run, such as a replica's for writes, stays compiled.
   compiler=(-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000 -XX:NmethodSweepActivity=0)
   # Most of a search's code runs once in it, and would stay in its slow, profiling form for minutes.
   compiler+=(-XX:Tier4InvocationThreshold=1000 -XX:Tier4MinInvocationThreshold=200 -XX:Tier4CompileThreshold=3000)
-  # Vector code is many times slower until it is optimized, and would wait 20 s behind thousands of methods. A thread that waits for
-  # a compilation puts it first in line (journal/cold-nodes.md).
-  compiler+=(-XX:CompileCommand=quiet)
-  for loops in Code Doc Double Outline Posting Row Score Tree; do
-    compiler+=("-XX:CompileCommand=BackgroundCompilation,*${loops}Lanes::*,false")
-    compiler+=("-XX:CompileCommand=CompileThresholdScaling,*${loops}Lanes::*,0.02")
-  done
   # The JVM counts a container's limit on processors, which nproc does not.
   read -r heap_bytes threads < <("$JAVA_HOME/bin/java" ${1:+"-Xmx$1"} ${SLUICE_PROCESSORS:+"-XX:ActiveProcessorCount=$SLUICE_PROCESSORS"} \
     -XX:+UseG1GC -XX:+PrintFlagsFinal -version 2>/dev/null |

@@ -18,7 +18,7 @@ All figures are from nine cores of a virtual Ice Lake whose other cores were bus
 We had suspected deoptimized code, lost batching, hedges or moved primaries, and none is needed to explain it. In a later run a returned node deoptimized 88 methods as it was let in, and 11 to 37 in other stretches of 5 s.
 
 The harm was elsewhere. Each node ran into the limit of 60 s with only 400 to 1,000 past searches replayed, and so came in cold: for 2 s, searches took up to 720 ms. The scratch rehearsal took most of the warming's share, and filled the compiler's queue with its own paths.
-So beside a replay it now rests ten times as long as it ran. One cluster then lost and regained its zone four times, in spells of 10 s, with the vector loops' change below in all four.
+So beside a replay it now rests ten times as long as it ran. One cluster then lost and regained its zone four times, in spells of 10 s, with the compiler's flags of the last section but one in all four.
 
 | | Twice before | Twice after |
 |---|---|---|
@@ -54,22 +54,43 @@ The longest wait of an ordinary search beside a crowd of 64 is about 5 s before 
 
 What remains: admission sees only the queue of quick searches. In a lasting overload where searches of over 64 ms are a large part of the work, those get an eighth of a share, and waited up to 19 s in the rig.
 
-## The vector loops
+## Compiling the vector loops first, which was taken out again
 
 Two fifths of the search threads' time in the first 18 s went to the vector API's stand-in code. The compiler's log showed why: those loops were optimized 13 to 23 s after the first search.
 The optimizing compiler takes the methods that are called most, and raises its thresholds with the length of its queue. A loop that is many times too slow is called seldom, and so comes last.
 
-A compilation that a thread waits for goes first in that queue. So the eight classes of loops are compiled in the foreground, and at a fiftieth of the usual counts. [Lower thresholds alone](first-minute.md#what-failed-and-wrong-guesses) had gained nothing.
+A compilation that a thread waits for goes first in that queue. So we had the eight classes of loops compiled in the foreground, and at a fiftieth of the usual counts, by `-XX:CompileCommand` with `BackgroundCompilation` and `CompileThresholdScaling`. [Lower thresholds alone](first-minute.md#what-failed-and-wrong-guesses) had gained nothing.
 
 | The first 25 s on three cores, one run each | Answered | CPU ms a search | p99, ms | The longest, s |
 |---|---|---|---|---|
 | As it was, in four runs | 3,122 to 4,196 | 17 to 23 | 2,849 and 3,828 in two | 6.7 and 7.1 |
 | No delay of profiling, and thresholds that ignore the queue | 1,262 | 61 | 7,037 | Over 10 |
 | In the foreground | 5,748 | 12.4 | 2,525 | 5.5 |
-| **That, at a fiftieth of the counts** | 10,065 | 7.1 | 1,546 | 3.8 |
+| That, at a fiftieth of the counts | 10,065 | 7.1 | 1,546 | 3.8 |
 | At a two-hundredth, under the profiler | 5,670 | 12.6 | 2,550 | 4.9 |
 
 In the last row the stand-in code was 15% of the first 7 s, and 5% of the next 7. What is left has no hot spot.
 
+**We believed those single runs, and alternating ones did not bear them out.** The machine's own speed had changed by as much meanwhile.
+
+| Searches answered from cold; the longest job, s | The old scheduler | The new one |
+|---|---|---|
+| 5M listings, four cores, 25 s: without the flags | 26,962; 4.8, then 25,556; 3.6, then 27,301; 4.5 | |
+| With them, in turn | | 20,657; 4.6, then 26,046; 2.5, then 22,781; 2.9 |
+| 3M, four cores, 20 s: without | 28,864; 3.4, then 22,064; 4.7 | 32,671; 1.7 |
+| With them | 24,887; 3.3 | 25,133; 1.9 |
+| 3M, three cores, 20 s: without | | 22,779; 2.4, then 8,816; 4.8 |
+| With them. Another run spoiled the first | | 6,197; 7.3 |
+
+So the flags mostly lose a sixth, for a reason that we did not find, and they are gone. They may still pay where the compiler is far behind. The scheduler's fix about halves the longest wait where it was measured by itself, and no shard of 31M was run.
+With no bound on the searches under way, a cold node's client still backs up for 10 s, in the 64 connections of its own pool: the node is simply too slow for the full rate in its first 15 s, and so short a queue is never refused.
+
 **Compiling so early had a trap.** In one warm run, `RowLanes.sumBits` stayed slow for good, at 0.9% of the node. The compiler learns the class of a vector that a loop carries only from a profile. In `sum.add(x)` that is the profile of the JDK's `add`, which may not be ripe by then.
 With the JDK's profiles withheld, that loop took 541 µs and not 1.3, and `DoubleLanes.sumVectors` 625 and not 0.9. Written as `x.add(sum)`, they take 1.6 and 1.0. The other two loops that carry vectors call abstract methods, whose profiles are their own.
+
+## Other things that were tried
+
+**The compiler and the builders at nice 5 on two cores,** in place of 10. The compiler got about half as much again, and a saturated node answered 12,000 searches in its first minute against 13,200, in one run each. They stay at 10.
+
+**The cost of the fixes of 0.7.0** [had looked like 7 to 10%](cost-of-the-fixes-in-0.7.0.md). Side by side with 0.6.0 on the same six cores, once each, it was 5.5, 0 and 0.9% in three stretches of the standard traffic on two nodes, and 1.11 ms a search against 1.09 for the search box on 500,000 listings.
+By the profiles, `RequestWork`, scoped values, `QueryMemory` and the scheduler together have grown by under 0.6% of a node. Nothing was changed for it.
