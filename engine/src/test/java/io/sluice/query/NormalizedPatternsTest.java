@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Wildcards, prefixes and regular expressions on a keyword with a normalizer, and on a text with such an analyzer. */
 class NormalizedPatternsTest {
@@ -88,14 +89,15 @@ class NormalizedPatternsTest {
                 .toList();
     }
 
-    @Test
-    void randomPatternsFindWhatTheModelFinds() throws IOException {
+    @ParameterizedTest
+    @EnumSource(names = {"BEFORE_0_3", "SINCE_0_7"})
+    void randomPatternsFindWhatTheModelFinds(Edition edition) throws IOException {
         var random = new Random(49);
         for (Normalizer normalizer : NORMALIZERS) {
             List<String> values = IntStream.range(0, 400)
                     .mapToObj(_ -> String.join("", characters(random, 5)))
                     .toList();
-            MemoryIndex index = index(normalizer.filters, values);
+            MemoryIndex index = index(normalizer.filters, values, edition.stored());
             for (int round = 0; round < 300; round++) check(normalizer, index, values, random);
         }
     }
@@ -189,7 +191,8 @@ class NormalizedPatternsTest {
             String filters, String type, String pattern, String written, String expected) throws IOException {
         List<String> values = List.of(written.split(",", -1));
         ObjectNode query = clause(type, type.equals("query_string") ? "query" : "k", pattern);
-        assertThat(found(index(filters, values), values, query)).containsExactly(expected.split(",", -1));
+        for (Edition edition : Edition.values())
+            assertThat(found(index(filters, values, edition.stored()), values, query)).as("%s", edition).containsExactly(expected.split(",", -1));
     }
 
     @Test
@@ -237,10 +240,16 @@ class NormalizedPatternsTest {
     }
 
     /** Shows a known issue of indices from before feature level 4. */
-    @Test
-    void anOldIndexHasOnlyTheTerm() throws IOException {
-        assertThat(index("sound", List.of("phone"), "0.6").search(clause("wildcard", "k", "p?one")))
-                .isEmpty();
+    @ParameterizedTest
+    @CsvSource({"wildcard, p?one", "wildcard, *hone", "regexp, p.one", "prefix, p"})
+    void anOldIndexHasOnlyTheTerm(String type, String pattern) throws IOException {
+        List<String> values = List.of("phone");
+        for (Edition edition : List.of(Edition.BEFORE_0_3, Edition.SINCE_0_6)) {
+            MemoryIndex index = index("sound", values, edition.stored());
+            for (String ofTheTerm : List.of("ph?ne", "?one", "f*"))
+                assertThat(found(index, values, clause("wildcard", "k", ofTheTerm))).isEqualTo(values);
+            assertThat(found(index, values, clause(type, "k", pattern))).isEmpty();
+        }
     }
 
     /** A pattern finds a value by its term, and by what is left of it if no letters are joined. */

@@ -47,6 +47,7 @@ final class RequiredWords {
 
     private final RandomShop shop;
     private final Analyzer indexing;
+    private final Analyzer unmoved;
     private final Analyzer alone;
     private final Analyzer beforeSynonyms;
     private final List<Item> required;
@@ -59,6 +60,7 @@ final class RequiredWords {
         List<String> unjoined = RandomShop.without(shop.searching, "pairs", "unique", "flatten_graph");
         MappedText field = title(shop.schema(shop.indexing, unjoined));
         indexing = field.analyzer();
+        unmoved = title(shop.schema(RandomShop.without(shop.indexing, "same", "plain", "other"), List.of())).analyzer();
         alone = title(shop.schema(RandomShop.without(unjoined, "same", "plain", "other"), List.of()))
                 .analyzer();
         List<String> early =
@@ -96,8 +98,12 @@ final class RequiredWords {
         return losesAWord && values.stream().noneMatch(value -> value.matches(anyForm));
     }
 
-    /** Whether a phrase may have found it only because synonyms at indexing moved its words, which have no form of the text within the slop. */
-    boolean mayBeJoined(List<String> values, int slop) {
+    /**
+     * Whether a phrase may have found it only because synonyms at indexing moved its words, which have no form of the text within the slop.
+     *
+     * @param last how like the phrase's last word a term must be
+     */
+    boolean mayBeJoined(List<String> values, int slop, Likeness last) {
         if (shop.indexing.stream().noneMatch(step -> step.matches("same|plain|other"))) return false;
         List<String> texts = List.of("");
         for (Item item : shop.items) {
@@ -111,7 +117,17 @@ final class RequiredWords {
         }
         return texts.stream()
                 .noneMatch(
-                        text -> values.stream().anyMatch(value -> SloppyPhrases.has(parts(value), parts(text), slop)));
+                        text -> values.stream().anyMatch(value -> says(parts(value), parts(text), slop, last)));
+    }
+
+    /** A word counts by its terms, such as its stem, and any word may fill the gap of a dropped one. */
+    private boolean says(List<String> value, List<String> text, int slop, Likeness last) {
+        List<String> gapped = text.stream().map(word -> survives(word) ? word : "").toList();
+        return SloppyPhrases.has(value, text, slop)
+                || (text.stream().anyMatch(this::survives) && SloppyPhrases.has(value, gapped, slop, (at, word) -> {
+                    Predicate<String> held = heldAmong(tokens(unmoved, word).stream().map(Token::term).collect(Collectors.toSet()), at == text.size() - 1 ? last : Likeness.SAME);
+                    return has(text.get(at), held);
+                }));
     }
 
     private static List<String> parts(String text) {
@@ -151,6 +167,10 @@ final class RequiredWords {
         Set<String> terms = new HashSet<>();
         for (String value : values)
             tokens(indexing, value).forEach(token -> words(token.term()).forEach(terms::add));
+        return heldAmong(terms, enough);
+    }
+
+    private Predicate<String> heldAmong(Set<String> terms, Likeness enough) {
         return switch (enough) {
             case SAME -> terms::contains;
             case START -> start -> terms.stream().anyMatch(term -> term.startsWith(start));

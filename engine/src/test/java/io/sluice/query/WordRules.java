@@ -195,6 +195,7 @@ final class WordRules {
         int slop = kind.query().toString().contains("\"~1")
                 ? 1
                 : kind.query().findPath("slop").asInt();
+        RequiredWords.Likeness last = kind.query().has("match_phrase_prefix") ? START : SAME;
         List<String> breaches = new ArrayList<>();
         for (int n = 0; n < shop.products.size(); n++) {
             JsonNode product = shop.products.get(n);
@@ -203,7 +204,7 @@ final class WordRules {
                     ? !hit
                             && !shop.splitsBeforeSynonyms()
                             && !(isPhrase && required.mayLackAGap(values(product, "title")))
-                            && !(isPhrase && required.mayBeJoined(values(product, "title"), slop))
+                            && !(isPhrase && required.mayBeJoined(values(product, "title"), slop, last))
                     : hit && !kind.allowed().test(product))
                 breaches.add("%s %s %s in %s".formatted(kind.query(), hit ? "wrongly finds" : "misses", product, shop));
         }
