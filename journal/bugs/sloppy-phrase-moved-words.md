@@ -25,7 +25,7 @@
 
 **What is left.** `bool_prefix` and starred words rewrite their last clause, so their synonyms' phrases still go by positions.
 
-**Cost.** None for a field that is indexed without synonyms, unless it splits words and a phrase with `slop` has a stop word beside a split word. With synonyms, a phrase with `slop` reads the source of each hit in doubt, and of each document that has its words nearly within reach. So does an exact phrase with a stop word for its hits, if `stop` comes before the synonyms.
+**Cost.** None for a field that is indexed without synonyms, unless it splits words and a phrase with `slop` has a stop word beside a split word. With synonyms, a phrase with `slop` read the source of each hit in doubt, and of each document that had its words nearly within reach, which was [far too slow](sloppy-phrase-read-every-near-miss.md). So does an exact phrase with a stop word for its hits, if `stop` comes before the synonyms.
 
 These are medians of one run each on busy cores, with exact totals. The field has 60,000 texts of 12 words from a vocabulary of 64, and is indexed with `stop`, `synonym_graph` and `flatten_graph`.
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.mapping.Schema;
+import io.sluice.query.limit.RequestWork;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,8 +15,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,17 +82,42 @@ class JoinedWordsTest {
             plain stop              ; stop
             """)
     void aPhraseFindsWhatTheModelDoes(String indexing, String searching) throws IOException {
+        compare(indexing, searching, ITEMS, ITEMS);
+    }
+
+    /** For these the index tells which sources to read. */
+    @ParameterizedTest
+    @CsvSource({
+        "same stop",
+        "plain stop",
+        "stop same",
+        "stop plain",
+        "stop same flatten_graph",
+        "same flatten_graph stop"
+    })
+    void soDoesOneWithWordsOfNoRule(String indexing) throws IOException {
+        List<String> plain = List.of("pine", "stand", "pine", "stand", "red", "the");
+        compare(
+                indexing,
+                "stop",
+                Stream.concat(plain.stream(), Stream.of("tv", "ny", "big apple", "sofa", "the"))
+                        .toList(),
+                plain);
+    }
+
+    private static void compare(String indexing, String searching, List<String> ofTitles, List<String> ofPhrases)
+            throws IOException {
         for (int seed = 0; seed < SEEDS; seed++) {
             var random = new Random((31L * seed) << 20);
             int gap = List.of(0, 1, 100).get(seed % 3);
-            List<List<String>> titles = Stream.generate(() -> Stream.generate(() -> text(random, 1, 5))
+            List<List<String>> titles = Stream.generate(() -> Stream.generate(() -> text(random, ofTitles, 1, 5))
                             .limit(1 + random.nextInt(2))
                             .toList())
                     .limit(60)
                     .toList();
             MemoryIndex index = index(indexing, searching, gap, titles);
             for (int round = 0; round < 10; round++) {
-                String text = text(random, 2, 3);
+                String text = text(random, ofPhrases, 2, 3);
                 if (text.matches("the .*|.* the")) continue;
                 int slop = random.nextInt(4);
                 List<List<String>> forms = searching.matches(".*(same|plain).*") ? formsOf(text) : List.of(words(text));
@@ -111,9 +139,9 @@ class JoinedWordsTest {
         }
     }
 
-    private static String text(Random random, int least, int most) {
-        return random.ints(random.nextInt(least, most + 1), 0, ITEMS.size())
-                .mapToObj(ITEMS::get)
+    private static String text(Random random, List<String> items, int least, int most) {
+        return random.ints(random.nextInt(least, most + 1), 0, items.size())
+                .mapToObj(items::get)
                 .collect(Collectors.joining(" "));
     }
 
@@ -204,6 +232,38 @@ class JoinedWordsTest {
                         "type",
                         "cross_fields")))
             assertThat(index.search(query)).as("%s", query).containsOnlyKeys("d0", "d1", "d3");
+    }
+
+    /** Each source that is read is reported as work. */
+    @ParameterizedTest
+    @CsvSource({
+        "plain",
+        "same",
+        "same flatten_graph kstem",
+        "stop same",
+        "same stop",
+        "same other",
+        "word_delimiter_graph same"
+    })
+    void noSourceIsReadUnlessASynonymLiesBetweenTheWords(String filters) throws IOException {
+        List<List<String>> titles = new ArrayList<>(List.of(List.of("stand tv pine")));
+        titles.addAll(Collections.nCopies(400, List.of("stand red red pine" + " red".repeat(20) + " ny")));
+        titles.addAll(Collections.nCopies(400, List.of("stand red pine" + " red".repeat(20) + " ny")));
+        MemoryIndex index = index(filters, "lowercase", 100, titles);
+        var reports = new AtomicInteger();
+        assertThat(RequestWork.reportingTo(_ -> reports.incrementAndGet(), () -> index.count(phrase("stand pine", 1))))
+                .isEqualTo(401);
+        assertThat(reports).hasValueLessThan(200);
+    }
+
+    @Test
+    void synonymsBetweenTheWordsAreFoundAllOverALargeSegment() throws IOException {
+        List<List<String>> titles = IntStream.range(0, 27_000)
+                .mapToObj(n -> List.of(n % 1_000 == 999 ? "stand ny pine" : "stand red red pine"))
+                .collect(Collectors.toCollection(ArrayList::new));
+        titles.set(0, List.of("stand tv pine"));
+        assertThat(index("same", "same", 100, titles).count(phrase("stand pine", 1)))
+                .isEqualTo(28);
     }
 
     /** Shows a known issue. */

@@ -192,7 +192,9 @@ class NormalizedPatternsTest {
         List<String> values = List.of(written.split(",", -1));
         ObjectNode query = clause(type, type.equals("query_string") ? "query" : "k", pattern);
         for (Edition edition : Edition.values())
-            assertThat(found(index(filters, values, edition.stored()), values, query)).as("%s", edition).containsExactly(expected.split(",", -1));
+            assertThat(found(index(filters, values, edition.stored()), values, query))
+                    .as("%s", edition)
+                    .containsExactly(expected.split(",", -1));
     }
 
     @Test
@@ -247,7 +249,8 @@ class NormalizedPatternsTest {
         for (Edition edition : List.of(Edition.BEFORE_0_3, Edition.SINCE_0_6)) {
             MemoryIndex index = index("sound", values, edition.stored());
             for (String ofTheTerm : List.of("ph?ne", "?one", "f*"))
-                assertThat(found(index, values, clause("wildcard", "k", ofTheTerm))).isEqualTo(values);
+                assertThat(found(index, values, clause("wildcard", "k", ofTheTerm)))
+                        .isEqualTo(values);
             assertThat(found(index, values, clause(type, "k", pattern))).isEmpty();
         }
     }

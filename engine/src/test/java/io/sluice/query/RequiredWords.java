@@ -60,7 +60,8 @@ final class RequiredWords {
         List<String> unjoined = RandomShop.without(shop.searching, "pairs", "unique", "flatten_graph");
         MappedText field = title(shop.schema(shop.indexing, unjoined));
         indexing = field.analyzer();
-        unmoved = title(shop.schema(RandomShop.without(shop.indexing, "same", "plain", "other"), List.of())).analyzer();
+        unmoved = title(shop.schema(RandomShop.without(shop.indexing, "same", "plain", "other"), List.of()))
+                .analyzer();
         alone = title(shop.schema(RandomShop.without(unjoined, "same", "plain", "other"), List.of()))
                 .analyzer();
         List<String> early =
@@ -116,18 +117,23 @@ final class RequiredWords {
                     .toList();
         }
         return texts.stream()
-                .noneMatch(
-                        text -> values.stream().anyMatch(value -> says(parts(value), parts(text), slop, last)));
+                .noneMatch(text -> values.stream().anyMatch(value -> says(parts(value), parts(text), slop, last)));
     }
 
     /** A word counts by its terms, such as its stem, and any word may fill the gap of a dropped one. */
     private boolean says(List<String> value, List<String> text, int slop, Likeness last) {
-        List<String> gapped = text.stream().map(word -> survives(word) ? word : "").toList();
+        List<String> gapped =
+                text.stream().map(word -> survives(word) ? word : "").toList();
         return SloppyPhrases.has(value, text, slop)
-                || (text.stream().anyMatch(this::survives) && SloppyPhrases.has(value, gapped, slop, (at, word) -> {
-                    Predicate<String> held = heldAmong(tokens(unmoved, word).stream().map(Token::term).collect(Collectors.toSet()), at == text.size() - 1 ? last : Likeness.SAME);
-                    return has(text.get(at), held);
-                }));
+                || (text.stream().anyMatch(this::survives)
+                        && SloppyPhrases.has(value, gapped, slop, (at, word) -> {
+                            Predicate<String> held = heldAmong(
+                                    tokens(unmoved, word).stream()
+                                            .map(Token::term)
+                                            .collect(Collectors.toSet()),
+                                    at == text.size() - 1 ? last : Likeness.SAME);
+                            return has(text.get(at), held);
+                        }));
     }
 
     private static List<String> parts(String text) {

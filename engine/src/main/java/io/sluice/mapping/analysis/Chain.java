@@ -149,6 +149,9 @@ record Chain(
         /** Made at its first use. Threads that race make one each. */
         private volatile @Nullable Analyzer untangled;
 
+        /** Likewise. */
+        private volatile @Nullable SynonymMarks synonymMarks;
+
         private Built(boolean metered, Stages.@Nullable Names names) {
             this.metered = metered;
             this.names = names;
@@ -171,6 +174,12 @@ record Chain(
             Chain steps = untangled == null ? Untangled.of(Chain.this) : null;
             if (steps != null) untangled = steps.toAnalyzer();
             return untangled;
+        }
+
+        SynonymMarks synonymMarks() {
+            SynonymMarks known = synonymMarks;
+            if (known == null) synonymMarks = known = new SynonymMarks(this);
+            return known;
         }
 
         Analyzer unmetered() {

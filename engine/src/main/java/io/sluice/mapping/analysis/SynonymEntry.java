@@ -54,7 +54,12 @@ final class SynonymEntry {
 
     /** Whether a whole entry stays beside its synonyms. */
     boolean keepsItself() {
-        return (encoded(wholeOutput()).readVInt() & 1) == 0;
+        return keepsItself(wholeOutput());
+    }
+
+    /** Given what the list's FST has for an entry. */
+    static boolean keepsItself(BytesRef output) {
+        return (encoded(output).readVInt() & 1) == 0;
     }
 
     /** The words of each synonym of a whole entry. */

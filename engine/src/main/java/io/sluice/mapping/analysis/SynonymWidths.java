@@ -3,9 +3,12 @@ package io.sluice.mapping.analysis;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.synonym.SynonymMap;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRef;
@@ -17,38 +20,71 @@ import org.jspecify.annotations.Nullable;
  * field that is indexed with the list need it, so it is computed at the first of those. Any thread may call it.
  */
 final class SynonymWidths {
-    /** Words are kept by their hash. One that shares a slot gets too high a bound, which only costs time. */
-    private static final int SLOTS_FOR_A_SYNONYM = 16;
+    /** Some words that the list knows, and the words of each of their synonyms. */
+    record Entry(List<String> words, List<List<String>> synonyms, boolean keepsItself) {
+        List<List<String>> forms() {
+            List<List<String>> forms = new ArrayList<>(synonyms);
+            forms.add(words);
+            return forms;
+        }
 
-    private static final int MAX_SLOTS = 1 << 20;
+        int width() {
+            return widthOf(words.size() + synonyms.stream().mapToInt(List::size).sum());
+        }
 
-    private record Table(char[] widths, int widest, BitSet shared) {}
+        /** If its forms have so many words in all. */
+        int widthOf(int count) {
+            return count == 1 + synonyms.size() ? 1 : Math.min(count, Character.MAX_VALUE);
+        }
+    }
+
+    /** @param hashes of the words, sorted. A word with another's hash gets too high a bound, which only costs time */
+    private record Table(int[] hashes, char[] widths, int widest, BitSet shared) {}
 
     private final SynonymMap rules;
-    private final int slots;
     private volatile @Nullable Table table;
 
     SynonymWidths(SynonymMap rules) {
         this.rules = rules;
-        this.slots = Math.clamp((long) SLOTS_FOR_A_SYNONYM * rules.words.size(), 1, MAX_SLOTS);
     }
 
     /** It is 0 if no rule has the word, and 1 if its rules have only single words. */
     int of(String word) {
-        return table().widths()[slotOf(word)];
+        int slot = slotOf(word, table().hashes());
+        return slot < 0 ? 0 : table().widths()[slot];
     }
 
     /** Whether it may be in several rules. */
     boolean isShared(String word) {
-        return table().shared().get(slotOf(word));
+        int slot = slotOf(word, table().hashes());
+        return slot >= 0 && table().shared().get(slot);
     }
 
     int widest() {
         return table().widest();
     }
 
-    private int slotOf(String word) {
-        return Math.floorMod(word.hashCode(), slots);
+    Stream<Entry> entries() {
+        var entries = new IntsRefFSTEnum<BytesRef>(rules.fst);
+        return Stream.generate(() -> next(entries)).takeWhile(Objects::nonNull);
+    }
+
+    private @Nullable Entry next(IntsRefFSTEnum<BytesRef> entries) {
+        try {
+            IntsRefFSTEnum.InputOutput<BytesRef> entry = entries.next();
+            if (entry == null) return null;
+            IntsRef letters = entry.input;
+            return new Entry(
+                    SynonymEntry.wordsOf(new String(letters.ints, letters.offset, letters.length)),
+                    SynonymEntry.synonymsIn(entry.output, rules),
+                    SynonymEntry.keepsItself(entry.output));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static int slotOf(String word, int[] hashes) {
+        return Arrays.binarySearch(hashes, word.hashCode());
     }
 
     private Table table() {
@@ -62,32 +98,31 @@ final class SynonymWidths {
     }
 
     private Table compute() {
-        char[] widths = new char[slots];
+        int[] hashes = entries()
+                .flatMap(entry -> entry.forms().stream())
+                .flatMap(List::stream)
+                .mapToInt(String::hashCode)
+                .distinct()
+                .sorted()
+                .toArray();
+        char[] widths = new char[hashes.length];
         int widest = 0;
-        int[] ruleHashes = new int[slots];
+        int[] ruleHashes = new int[hashes.length];
         var shared = new BitSet();
-        try {
-            var entries = new IntsRefFSTEnum<BytesRef>(rules.fst);
-            for (IntsRefFSTEnum.InputOutput<BytesRef> entry; (entry = entries.next()) != null; ) {
-                IntsRef letters = entry.input;
-                List<List<String>> forms = new ArrayList<>(SynonymEntry.synonymsIn(entry.output, rules));
-                forms.add(SynonymEntry.wordsOf(new String(letters.ints, letters.offset, letters.length)));
-                int words = forms.stream().mapToInt(List::size).sum();
-                char width = (char) (words == forms.size() ? 1 : Math.min(words, Character.MAX_VALUE));
-                widest = Math.max(widest, width);
-                int rule = Set.copyOf(forms).hashCode();
-                for (List<String> form : forms) {
-                    for (String word : form) {
-                        int slot = slotOf(word);
-                        if (widths[slot] > 0 && ruleHashes[slot] != rule) shared.set(slot);
-                        ruleHashes[slot] = rule;
-                        widths[slot] = (char) Math.max(widths[slot], width);
-                    }
+        for (var entries = entries().iterator(); entries.hasNext(); ) {
+            Entry entry = entries.next();
+            int width = entry.width();
+            widest = Math.max(widest, width);
+            int rule = Set.copyOf(entry.forms()).hashCode();
+            for (List<String> form : entry.forms()) {
+                for (String word : form) {
+                    int slot = slotOf(word, hashes);
+                    if (widths[slot] > 0 && ruleHashes[slot] != rule) shared.set(slot);
+                    ruleHashes[slot] = rule;
+                    widths[slot] = (char) Math.max(widths[slot], width);
                 }
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
-        return new Table(widths, widest, shared);
+        return new Table(hashes, widths, widest, shared);
     }
 }

@@ -84,8 +84,18 @@ public final class Untangled {
 
     /** Whether it can bring any two words closer that have dropped ones between them. {@code flatten_graph} narrows such a gap. */
     public static boolean narrowsGaps(Analyzer indexing) {
-        return followsDropping(
-                indexing, step -> step.kind() == Kind.SYNONYMS || step.traits().contains(Trait.KEEPS_GRAPH));
+        return followsDropping(indexing, step -> step.kind() == Kind.SYNONYMS) || narrowsAllGaps(indexing);
+    }
+
+    /** Whether it does so also where no rule has matched. */
+    public static boolean narrowsAllGaps(Analyzer indexing) {
+        return followsDropping(indexing, step -> step.traits().contains(Trait.KEEPS_GRAPH));
+    }
+
+    /** One for each of its steps that adds synonyms. It must have an untangled form. */
+    static List<SynonymWidths> listsOf(Analyzer indexing) {
+        return graphOf(Objects.requireNonNull(of(indexing)), "", AnalysisMeter.forTexts())
+                .lists();
     }
 
     /** False if it has no untangled form. */
@@ -103,7 +113,7 @@ public final class Untangled {
         return graph;
     }
 
-    private static boolean movesWords(Filter step) {
+    static boolean movesWords(Filter step) {
         Set<Trait> traits = step.traits();
         return step.kind() == Kind.SYNONYMS || traits.contains(Trait.SHIFTS_NODES) || traits.contains(Trait.SPLITS);
     }

@@ -64,6 +64,11 @@ public final class WholeGraph {
                         .anyMatch(token -> token.word() != null && list.widths().isShared(token.word())));
     }
 
+    /** Those that the text has gone through, in that order. */
+    List<SynonymWidths> lists() {
+        return expansions.stream().map(Expansion::widths).toList();
+    }
+
     static void onSynonyms(SynonymWidths widths, List<SynonymPaths.Token> tokens) {
         WANTED.get().expansions.add(new Expansion(widths, tokens));
     }

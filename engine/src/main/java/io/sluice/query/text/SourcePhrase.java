@@ -43,8 +43,13 @@ record SourcePhrase(
                 && new LoosePhrase(this, values, meter).isFound();
     }
 
+    /** Whether it judges Lucene's hits, and not documents that Lucene has missed. */
+    boolean keepsHits() {
+        return !wholeSynonyms;
+    }
+
     /** Whether a hit is kept that has the phrase once {@code unique} has dropped the document's repeated words. */
     boolean skipsRepeats() {
-        return !wholeSynonyms && Trait.KEEPS_TOKENS.isOf(field.analyzer());
+        return keepsHits() && Trait.KEEPS_TOKENS.isOf(field.analyzer());
     }
 }

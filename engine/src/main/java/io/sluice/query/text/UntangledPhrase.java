@@ -1,5 +1,6 @@
 package io.sluice.query.text;
 
+import io.sluice.mapping.analysis.SynonymMarks;
 import io.sluice.mapping.analysis.Trait;
 import io.sluice.mapping.analysis.Untangled;
 import io.sluice.mapping.field.MappedText;
@@ -38,8 +39,34 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
         int length = Wording.lengthOf(stretches);
         if (length == 0) return null;
         long displacement = length == 1 ? 0 : displacement(text, graph);
-        if (displacement == 0 && !(tangles && graph.isMisreadBy(searching))) return null;
-        return beyond(found, stretches, displacement);
+        boolean isMisread = tangles && graph.isMisreadBy(searching);
+        if (displacement == 0) return isMisread ? beyond(found, stretches, 0) : null;
+        int ofItsOwn = Untangled.displacement(field.analyzer(), text, hasOtherWords(graph), scope.meter());
+        long others = crossesValues(stretches) ? length : Wording.gapsIn(stretches);
+        long reach = slop + (long) ofItsOwn * length + displacement * (slop + others);
+        // Only a synonym of several words moves others apart.
+        SynonymsBetween doubtful = ofItsOwn > 0 || isMisread ? null : synonymsBetween(stretches, 2);
+        return beyond(found, stretches, displacement, reach, doubtful);
+    }
+
+    private boolean crossesValues(List<List<Wording>> stretches) {
+        return field.positionGap() < (long) Wording.lengthOf(stretches) + slop - 1;
+    }
+
+    /** Null if the index cannot tell where they are. */
+    private @Nullable SynonymsBetween synonymsBetween(List<List<Wording>> stretches, int leastWidth) {
+        SynonymMarks marks = SynonymMarks.of(field.analyzer());
+        if (marks == null || expansions > 0 || startOf(stretches).size() < stretches.size()) return null;
+        List<List<String>> words = stretches.stream()
+                .filter(ways -> ways.stream().noneMatch(Wording::isGap))
+                .map(ways -> ways.stream()
+                        .flatMap(way -> way.distinctForms().stream())
+                        .distinct()
+                        .toList())
+                .toList();
+        if (words.isEmpty()) return null;
+        long span = (long) Wording.lengthOf(stretches) + slop;
+        return new SynonymsBetween(marks, leastWidth, words, span, crossesValues(stretches));
     }
 
     /** How far the field's synonyms can move a word of any form of the text. */
@@ -57,21 +84,32 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
     /** The same for a phrase that is analyzed already. */
     @Nullable
     Query beyond(Query found, List<List<Wording>> stretches, long displacement) {
+        return beyond(found, stretches, displacement, slop + displacement * Wording.lengthOf(stretches), null);
+    }
+
+    /** @param reach the slop of the candidates */
+    private @Nullable Query beyond(
+            Query found,
+            List<List<Wording>> stretches,
+            long displacement,
+            long reach,
+            @Nullable SynonymsBetween doubtful) {
         int length = Wording.lengthOf(stretches);
         // The other readings are opened a second time.
         for (int number = 1; number <= length; number++) scope.phrases().onToken(number, 1, 1);
         List<List<Wording>> start = startOf(stretches);
         boolean isCut = start.size() < stretches.size();
         if (isCut && Untangled.of(field.analyzer()) == null) return null;
-        long reach = Math.min(Integer.MAX_VALUE, slop + displacement * ((long) length + slop));
-        var words = new GraphPhrase(scope, field.name(), (int) reach, isCut ? 0 : expansions);
+        var words =
+                new GraphPhrase(scope, field.name(), (int) Math.min(Integer.MAX_VALUE, reach), isCut ? 0 : expansions);
         return new UntangledPhraseQuery(
                 field.name(),
                 new FurtherReading(displacement == Untangled.ANY_DISTANCE ? words.anywhere(start) : words.build(start)),
                 new FurtherReading(found),
                 displacement > 0 || isCut
                         ? new SourcePhrase(scope.schema(), field, stretches, slop, expansions > 0, true, false)
-                        : null);
+                        : null,
+                doubtful);
     }
 
     /**
@@ -96,7 +134,7 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
 
     /** The hits whose sources have the words, and those that are certain. */
     Query confirmed(Query phrase, Wording words, Query certain) {
-        return filtered(phrase, bySource(phrase, List.of(List.of(words)), certain));
+        return filtered(phrase, bySource(phrase, List.of(List.of(words)), certain, null));
     }
 
     private static Query filtered(Query phrase, Query check) {
@@ -116,9 +154,14 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
         // No rule touches its words, but one may touch a word between them.
         boolean hasGap = hasGap(stretches);
         if ((slop == 0 && !hasGap) || !Untangled.narrowsGaps(indexing)) return null;
-        return hasGap || startOf(stretches).size() < stretches.size()
-                ? bySource(phrase, stretches)
-                : bySource(phrase, stretches, new GraphPhrase(scope, field.name(), 0, expansions).build(stretches));
+        Query sideBySide = hasGap || startOf(stretches).size() < stretches.size()
+                ? MatchNoDocsQuery.INSTANCE
+                : new GraphPhrase(scope, field.name(), 0, expansions).build(stretches);
+        return bySource(
+                phrase,
+                stretches,
+                sideBySide,
+                Untangled.narrowsAllGaps(indexing) ? null : synonymsBetween(stretches, 1));
     }
 
     /** Whether two of its words are synonyms in the field, so that with slop one word of a document would do for both. */
@@ -152,18 +195,19 @@ record UntangledPhrase(QueryScope scope, MappedText field, Analyzer searching, i
     }
 
     private Query bySource(Query phrase, List<List<Wording>> stretches) {
-        return bySource(phrase, stretches, MatchNoDocsQuery.INSTANCE);
+        return bySource(phrase, stretches, MatchNoDocsQuery.INSTANCE, null);
     }
 
     /** @param certain the hits whose sources need not be read */
-    private Query bySource(Query phrase, List<List<Wording>> stretches, Query certain) {
+    private Query bySource(
+            Query phrase, List<List<Wording>> stretches, Query certain, @Nullable SynonymsBetween doubtful) {
         // The phrase is opened a second time.
         int length = Wording.lengthOf(stretches);
         for (int number = 1; number <= length; number++) scope.phrases().onToken(number, 1, 1);
         var check = new SourcePhrase(
                 scope.schema(), field, stretches, slop, expansions > 0, false, Trait.KEEPS_TOKENS.isOf(searching));
-        Query doubtful = new UntangledPhraseQuery(field.name(), new FurtherReading(phrase), certain, check);
-        return certain instanceof MatchNoDocsQuery ? doubtful : Queries.any(List.of(certain, doubtful));
+        Query checked = new UntangledPhraseQuery(field.name(), new FurtherReading(phrase), certain, check, doubtful);
+        return certain instanceof MatchNoDocsQuery ? checked : Queries.any(List.of(certain, checked));
     }
 
     /** As much of a long phrase as candidates are found by. */

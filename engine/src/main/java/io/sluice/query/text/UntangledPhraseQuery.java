@@ -38,17 +38,25 @@ public final class UntangledPhraseQuery extends Query {
     private final Query candidates;
     private final Query found;
     private final @Nullable SourcePhrase check;
+    private final @Nullable SynonymsBetween doubtful;
 
     /**
      * @param candidates finds and scores the phrase by positions
      * @param found its other readings
      * @param check what a candidate must also pass, or null if the field's positions can be trusted
+     * @param doubtful the only documents whose positions may mislead the other readings, or null for any
      */
-    UntangledPhraseQuery(String field, Query candidates, Query found, @Nullable SourcePhrase check) {
+    UntangledPhraseQuery(
+            String field,
+            Query candidates,
+            Query found,
+            @Nullable SourcePhrase check,
+            @Nullable SynonymsBetween doubtful) {
         this.field = field;
         this.candidates = candidates;
         this.found = found;
         this.check = check;
+        this.doubtful = doubtful;
     }
 
     /** What a highlighter should mark in a document, or null if that lacks the phrase. */
@@ -67,7 +75,7 @@ public final class UntangledPhraseQuery extends Query {
         Query plainFound = found.rewrite(searcher);
         return plainCandidates.equals(candidates) && plainFound.equals(found)
                 ? this
-                : new UntangledPhraseQuery(field, plainCandidates, plainFound, check);
+                : new UntangledPhraseQuery(field, plainCandidates, plainFound, check, doubtful);
     }
 
     @Override
@@ -143,6 +151,7 @@ public final class UntangledPhraseQuery extends Query {
         private final PhraseWork.Share memory;
         private final LongConsumer listener;
         private @Nullable SegmentSources sources;
+        private SynonymsBetween.@Nullable Reader synonyms;
 
         Confirmation(
                 Scorer near,
@@ -163,7 +172,18 @@ public final class UntangledPhraseQuery extends Query {
             int doc = approximation.docID();
             return (others == null || !isHit(others, doc))
                     && isHit(near, doc)
-                    && (check == null || isInSource(check, doc));
+                    && (check == null || (isInDoubt(doc) ? isInSource(check, doc) : check.keepsHits()));
+        }
+
+        private boolean isInDoubt(int doc) throws IOException {
+            if (doubtful == null) return true;
+            if (synonyms == null) {
+                synonyms = doubtful.new Reader(segment.reader(), field, bytes -> {
+                    listener.accept(0);
+                    memory.needBriefly(bytes);
+                });
+            }
+            return synonyms.mayBeIn(doc);
         }
 
         /** The document was accepted once, so only the search's own time and memory limit its analysis. */
@@ -201,7 +221,8 @@ public final class UntangledPhraseQuery extends Query {
         return other instanceof UntangledPhraseQuery that
                 && candidates.equals(that.candidates)
                 && found.equals(that.found)
-                && Objects.equals(check, that.check);
+                && Objects.equals(check, that.check)
+                && Objects.equals(doubtful, that.doubtful);
     }
 
     @Override

@@ -35,6 +35,16 @@ record Wording(List<List<String>> positions) {
                 .sum();
     }
 
+    /** The most positions without a word that they can have. */
+    static int gapsIn(List<List<Wording>> stretches) {
+        return stretches.stream()
+                .mapToInt(stretch -> stretch.stream()
+                        .mapToInt(wording -> wording.positions.size() - wording.words())
+                        .max()
+                        .orElse(0))
+                .sum();
+    }
+
     boolean isGap() {
         return words() == 0;
     }
