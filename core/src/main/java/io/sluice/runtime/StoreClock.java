@@ -17,6 +17,9 @@ public final class StoreClock {
     /** The two clocks may drift apart by a millisecond in so many. */
     private static final long MILLIS_PER_DRIFT = 1_000;
 
+    /** A date that is far ahead hides any shorter freeze, so it is forgotten unless another agrees with it in this time. */
+    private static final long OUTLIER_MILLIS = 10_000;
+
     /** Linux sends a segment again at least every two minutes. */
     private static final long RESENT_WITHIN_MILLIS = 130_000;
 
@@ -24,8 +27,13 @@ public final class StoreClock {
      * The first three say how far the store's clock was ahead of this machine's monotonic one.
      *
      * @param highest of the recent lower bounds, since a store's machines may disagree
+     * @param agreedAtMillis when a date was last near that
      */
-    private record Reading(long least, long most, long highest, long atMillis) {}
+    private record Reading(long least, long most, long highest, long agreedAtMillis, long atMillis) {
+        long highestAt(long now) {
+            return now - agreedAtMillis > OUTLIER_MILLIS && highest - most > LEAST_FREEZE_MILLIS ? least : highest;
+        }
+    }
 
     private final Clock clock;
     private volatile @Nullable Reading last;
@@ -40,17 +48,21 @@ public final class StoreClock {
     public synchronized void onReply(long dateMillis, long tookMillis) {
         long now = clock.millis();
         long least = dateMillis - now;
+        long most = least + tookMillis + DATE_MILLIS;
         long highest = least;
+        long agreedAt = now;
         Reading before = last;
         if (before != null) {
-            long missed = least - Math.max(before.most(), before.highest());
+            long known = before.highestAt(now);
+            long missed = least - Math.max(before.most(), known);
             if (missed > LEAST_FREEZE_MILLIS) {
                 thawedAt = now;
-                frozenMillis = frozenMillis + least - Math.max(before.least(), before.highest());
+                frozenMillis = frozenMillis + least - Math.max(before.least(), known);
             }
-            highest = Math.max(least, before.highest() - Math.ceilDiv(now - before.atMillis(), MILLIS_PER_DRIFT));
+            highest = Math.max(least, known - Math.ceilDiv(now - before.atMillis(), MILLIS_PER_DRIFT));
+            if (highest - most > LEAST_FREEZE_MILLIS) agreedAt = before.agreedAtMillis();
         }
-        last = new Reading(least, least + tookMillis + DATE_MILLIS, highest, now);
+        last = new Reading(least, most, highest, agreedAt, now);
     }
 
     /** How far it is ahead of the monotonic clock, at least. Empty until it has been heard. */

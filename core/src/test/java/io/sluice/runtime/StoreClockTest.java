@@ -59,6 +59,18 @@ final class StoreClockTest {
     }
 
     @Test
+    void oneDateFarAheadHidesNoLaterFreeze() {
+        request(10, 10);
+        store.onReply(now + storeAhead + 86_400_000, 20);
+        for (int i = 0; i < 5; i++) request(500, 500);
+        long before = store.frozenMillis();
+        now += 10_000;
+        storeAhead += 60_000;
+        request(10, 10);
+        assertThat(store.frozenMillis() - before).isBetween(59_000L, 62_000L);
+    }
+
+    @Test
     void aStoreWhoseMachinesDisagreeLooksLikeOneFreezeAtMost() {
         for (int i = 0; i < 10_000; i++) {
             storeAhead += i % 2 == 0 ? -40_000 : 40_000;
