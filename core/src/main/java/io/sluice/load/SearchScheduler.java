@@ -50,6 +50,9 @@ public final class SearchScheduler {
     public record Totals(int running, int waiting, long completed, double askedNanos) {}
 
     private final int threads;
+    /** How many jobs may run at once, if the last of them is not long. */
+    private final int turns;
+
     private final LongSupplier nanos;
     private final HeavyCallers callers = new HeavyCallers();
     private final WaitingJobs line;
@@ -68,7 +71,13 @@ public final class SearchScheduler {
 
     /** The last says whether the jobs under way hold so much memory that few should grow. */
     public SearchScheduler(int threads, LongSupplier nanos, BooleanSupplier shortOfMemory) {
+        this(threads, 0, nanos, shortOfMemory);
+    }
+
+    /** @param spareTurns run beside the others, and are given to no long job, since those are to end one after another */
+    public SearchScheduler(int threads, int spareTurns, LongSupplier nanos, BooleanSupplier shortOfMemory) {
         this.threads = threads;
+        this.turns = threads + spareTurns;
         this.nanos = nanos;
         this.seats = new RunningSlowJobs(threads, callers, shortOfMemory);
         this.line = new WaitingJobs(threads, callers, nanos.getAsLong());
@@ -97,7 +106,7 @@ public final class SearchScheduler {
 
     /** Every change of the queues ends with this. */
     private void publishQuotes(long now) {
-        boolean free = running.size() < threads && !hasWaiting();
+        boolean free = running.size() < turns && !hasWaiting();
         if (free ? hasFreeThread() : now - quotedAt < QUOTES_KEPT_NANOS && quotes.hasHeavyCallers()) return;
         quotes = free ? Quotes.NO_WAIT : line.quotes(now);
         quotedAt = now;
@@ -218,7 +227,7 @@ public final class SearchScheduler {
         }
         join(job, flow);
         if (!hasWaiting()) {
-            if (running.size() < threads && job.level() == 0) {
+            if (running.size() < turns && job.level() == 0) {
                 giveTurn(job, now);
                 return;
             }
@@ -428,8 +437,9 @@ public final class SearchScheduler {
     }
 
     private void fillTurns(long now) {
-        while (running.size() < threads && hasWaiting()) {
+        while (running.size() < turns && hasWaiting()) {
             QueuedJob job = next();
+            if (running.size() >= threads && (job == null || job.isLong())) return;
             if (job != null) clock = Math.max(clock, clockOf(job.flow()));
             else job = oldestHeld();
             if (job == null) return;

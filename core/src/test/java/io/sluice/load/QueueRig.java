@@ -185,6 +185,7 @@ final class QueueRig {
     int mostStarted;
     final SearchScheduler queue;
 
+    private final int spareTurns;
     private final Admission admission = new Admission(() -> now);
     private final Random random = new Random(1);
     private final Random lots = new Random(2);
@@ -199,7 +200,13 @@ final class QueueRig {
     }
 
     QueueRig(int threads) {
-        queue = new SearchScheduler(threads, () -> now, () -> shortOfMemory);
+        this(threads, 0);
+    }
+
+    /** A spare turn is as quick as any other here. */
+    QueueRig(int threads, int spareTurns) {
+        this.spareTurns = spareTurns;
+        queue = new SearchScheduler(threads, spareTurns, () -> now, () -> shortOfMemory);
     }
 
     Client client(SearchJobKind kind, double meanMillis) {
@@ -229,7 +236,7 @@ final class QueueRig {
         if (now % SearchScheduler.TICK.toNanos() == 0) queue.tick();
         while (!evicted.isEmpty()) queue.startOver(evicted.remove());
         if (now % MILLI == 0) timeOutLateJobs();
-        if (running.size() > queue.threads() || (running.size() < queue.threads() && queue.hasWaiting()))
+        if (running.size() > queue.threads() + spareTurns || (running.size() < queue.threads() && queue.hasWaiting()))
             throw new AssertionError(running.size() + " run, with " + queue.totals());
         mostStarted = Math.max(mostStarted, started.size());
         now += STEP;

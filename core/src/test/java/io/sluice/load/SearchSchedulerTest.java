@@ -194,6 +194,22 @@ class SearchSchedulerTest {
     }
 
     @Test
+    void spareTurnsGoToOrdinarySearchesAndNotToLongOnes() {
+        QueueRig large = new QueueRig(8, 3);
+        Client ordinary = large.client(WIDE, 2).on(40);
+        large.run(1);
+        assertThat(large.queue.totals().running()).isEqualTo(11);
+        assertThat(ordinary.answered()).isGreaterThan(5_000);
+
+        QueueRig crowded = new QueueRig(8, 3);
+        Client crowd = crowded.client(WIDE, 3_000).alike().crowdOf(20);
+        crowded.run(2);
+        assertThat(crowded.queue.totals().running()).isEqualTo(8);
+        crowded.run(10);
+        assertThat(crowd.answered()).isEqualTo(20);
+    }
+
+    @Test
     void fewSlowSearchesAreUnderWayWhileMemoryIsShort() {
         rig.shortOfMemory = true;
         Client slow = rig.client(WIDE, 500).on(16);

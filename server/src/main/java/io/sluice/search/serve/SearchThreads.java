@@ -57,8 +57,20 @@ public final class SearchThreads implements AutoCloseable {
 
     public SearchThreads(int processors, MemoryBudget budget) {
         this.budget = budget;
-        this.queue = new SearchScheduler(processors, System::nanoTime, () -> heldBytes.get() > budget.limitBytes() / 8);
+        this.queue = new SearchScheduler(
+                processors,
+                spareTurnsOf(processors),
+                System::nanoTime,
+                () -> heldBytes.get() > budget.limitBytes() / 8);
         ticker.start();
+    }
+
+    /**
+     * With one search for each processor, a full node of eight leaves some idle: its searches wait for locks, for the disk, and for a
+     * processor that the kernel has given to two of them (journal/lock-convoy.md). Smaller nodes were not measured.
+     */
+    private static int spareTurnsOf(int processors) {
+        return processors / 8 * 3;
     }
 
     public SearchScheduler queue() {
