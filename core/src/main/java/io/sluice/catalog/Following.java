@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param patterns by the rule's name. Each of the leader's indices that matches one is followed
  * @param taken a fingerprint of each item as the leader last had it
  * @param sources the cluster from which each item's last change or deletion came, unless that was this one. This one is named where it has
- *     kept its own version against the one in {@code taken}, so that the leader knows that it has the only copy of that
+ *     kept its own version against the one in {@code taken}, so that the leader knows that it has the only copy of that. A deletion from before a
+ *     promotion counts as such a version
  * @param takenFrom the leader's catalog when {@code taken} last changed. Null if that was below feature level 4
  * @param owedFences those whose promoted index has been deleted
  */
@@ -93,6 +94,17 @@ public record Following(
 
     public static String keyOfAttachment(String kind, String name) {
         return "attachment/" + kind + "/" + name;
+    }
+
+    /** For a promotion. The old leader takes its successor's deletions, and must be able to tell those that a mere follower made. */
+    public static Catalog noteEarlierDeletions(Catalog own) {
+        Following following = own.extensions().following();
+        Map<String, Object> items = itemsOf(own);
+        SortedMap<String, String> noted = new TreeMap<>(following.sources);
+        for (String key : following.taken.keySet()) {
+            if (!items.containsKey(key)) noted.put(key, own.clusterUuid());
+        }
+        return own.with(own.extensions().with(following.having(following.taken, noted, following.takenFrom)));
     }
 
     /** Notes the items that a change has made this cluster's own. One that takes the leader's changes this record too. */

@@ -3,6 +3,7 @@ package io.sluice.region;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.Following;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.IndexOrigin;
 import io.sluice.catalog.Region;
@@ -58,7 +59,7 @@ record ForcedPromotion(IndexMetadata index, List<Position> shards, List<Position
         IndexMetadata now = Promotions.stillAs(index, own);
         if (now == null) return own;
         requireWhole(now, own);
-        Catalog next = own;
+        Catalog next = Following.noteEarlierDeletions(own);
         ObjectNode regained = Json.object();
         long completeAt =
                 shards.stream().mapToLong(Position::completeAtMillis).min().orElseThrow();

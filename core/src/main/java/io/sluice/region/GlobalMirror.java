@@ -71,6 +71,9 @@ final class GlobalMirror {
     /** Those of {@link #kept} that the leader may still replace by this cluster's version. */
     private final Set<String> overruled = new TreeSet<>();
 
+    /** Those of {@link #changed} that the leader may have deleted while it only followed. Each leaves a copy. */
+    private final Set<String> doubtful = new TreeSet<>();
+
     /** @param isUnreadable such an attachment is left as it is, to be tried again */
     GlobalMirror(CatalogObject leader, Catalog own, Occasion occasion, Predicate<Attachment> isUnreadable) {
         this.leader = leader;
@@ -93,6 +96,7 @@ final class GlobalMirror {
             keys.stream().filter(key -> !isSame(key, own)).forEach(changed::add);
         else sortOut(keys, own, occasion != Occasion.ROUTINE);
         if (occasion == Occasion.START_AFTER_PROMOTION) settleDeletions(readable);
+        if (occasion == Occasion.START_AFTER_PROMOTION || occasion == Occasion.FOLLOWING_BACK) spareEarlierDeletions();
         namedByWhatComes(own, occasion)
                 .filter(key -> !present.containsKey(key) && readable.contains(key))
                 .forEach(changed::add);
@@ -105,8 +109,19 @@ final class GlobalMirror {
         }
         present.forEach((key, fingerprint) -> {
             boolean isGone = !offered.containsKey(key) && !isInLeader(key);
-            if (isGone && fingerprint.equals(others.taken().get(key))) changed.add(key);
+            if (!isGone || !fingerprint.equals(others.taken().get(key))) return;
+            changed.add(key);
+            // Its notes are from below feature level 4, and so may its promotion be, which then noted no deletions.
+            if (others.takenFrom() == null) doubtful.add(key);
         });
+    }
+
+    /** What the leader deleted {@linkplain Following#noteEarlierDeletions before its promotion} was only its own copy. */
+    private void spareEarlierDeletions() {
+        for (String key : present.keySet()) {
+            boolean wasDeletedEarlier = !offered.containsKey(key) && theirs.clusterUuid().equals(others.sources().get(key));
+            if (wasDeletedEarlier && changed.remove(key)) kept.add(key);
+        }
     }
 
     /** {@link #offered} may lack one that cannot be read. */
@@ -181,7 +196,7 @@ final class GlobalMirror {
             String namesake = Following.namesakeOf(key);
             if (offered.containsKey(key) && !namesake.equals(key)) keys.add(namesake);
         }
-        keys.removeIf(key -> !now.containsKey(key) || isKnownToLeader(key, now.get(key)));
+        keys.removeIf(key -> !now.containsKey(key) || (isKnownToLeader(key, now.get(key)) && !doubtful.contains(key)));
         own.extensions().attachments().stream()
                 .filter(twins::contains)
                 .forEach(twin -> keys.remove(Following.keyOf(twin)));

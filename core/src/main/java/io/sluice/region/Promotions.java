@@ -5,6 +5,7 @@ import io.sluice.binary.Formats;
 import io.sluice.blob.Requests;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.Following;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Region;
 import io.sluice.catalog.RetentionHolds;
@@ -109,7 +110,9 @@ record Promotions(
         if (shards == null) return;
         requireDescent(index, shards);
         fence.awaitReaders();
-        change(index, now -> now.with(now.requireRegion().opening(Region.Promotion.byPlan(fencedAt))));
+        node.fibers().await(catalogs.update(catalog -> stillAs(index, catalog) == null
+                ? catalog
+                : changed(Following.noteEarlierDeletions(catalog), index, now -> now.with(now.requireRegion().opening(Region.Promotion.byPlan(fencedAt))))));
     }
 
     /** The numbers say nothing unless they are of one history, and an importer may not have looked since the two parted. */

@@ -233,6 +233,35 @@ final class MirrorTest {
         }
     }
 
+    /** As a user's deletion. */
+    private static Catalog withoutBoost(Catalog catalog) {
+        return edited(catalog, "boost", "").with(catalog.scripts().without("boost"));
+    }
+
+    @Test
+    void whatAFollowerDeletedBeforeItsPromotionStaysAtTheOldLeader() {
+        Catalog west = forced(withoutBoost(WEST), "shop-1");
+
+        for (var occasion :
+                List.of(GlobalMirror.Occasion.START_AFTER_PROMOTION, GlobalMirror.Occasion.FOLLOWING_BACK)) {
+            Catalog east = mirrored(EAST, west, occasion);
+            assertThat(east.scripts()).isEqualTo(EAST.scripts());
+            assertThat(mirrored(east, west).scripts()).isEqualTo(EAST.scripts());
+            assertThat(mirrored(west, east).scripts().sources()).isEmpty();
+        }
+    }
+
+    @Test
+    void aDeletionLeavesACopyIfAnOlderReleaseMayHaveMadeThePromotion() {
+        Catalog west = withoutBoost(forced(WEST, "shop-1"));
+        var notes = west.extensions().following();
+        west = west.with(west.extensions().with(notes.having(notes.taken(), notes.sources(), null)));
+
+        Catalog east = mirrored(EAST, west, GlobalMirror.Occasion.START_AFTER_PROMOTION);
+
+        assertThat(east.scripts().sources()).isEqualTo(Map.of("boost.replaced-1", "east's"));
+    }
+
     @Test
     void anOldLeadersDeletionDoesNotCrossOnceThePromotedIndexIsGone() {
         Catalog east = EAST.with(EAST.scripts().without("boost"));
