@@ -119,7 +119,8 @@ final class GlobalMirror {
     /** What the leader deleted {@linkplain Following#noteEarlierDeletions before its promotion} was only its own copy. */
     private void spareEarlierDeletions() {
         for (String key : present.keySet()) {
-            boolean wasDeletedEarlier = !offered.containsKey(key) && theirs.clusterUuid().equals(others.sources().get(key));
+            boolean wasDeletedEarlier = !offered.containsKey(key)
+                    && theirs.clusterUuid().equals(others.sources().get(key));
             if (wasDeletedEarlier && changed.remove(key)) kept.add(key);
         }
     }

@@ -110,9 +110,13 @@ record Promotions(
         if (shards == null) return;
         requireDescent(index, shards);
         fence.awaitReaders();
-        node.fibers().await(catalogs.update(catalog -> stillAs(index, catalog) == null
-                ? catalog
-                : changed(Following.noteEarlierDeletions(catalog), index, now -> now.with(now.requireRegion().opening(Region.Promotion.byPlan(fencedAt))))));
+        node.fibers()
+                .await(catalogs.update(catalog -> stillAs(index, catalog) == null
+                        ? catalog
+                        : changed(
+                                Following.noteEarlierDeletions(catalog),
+                                index,
+                                now -> now.with(now.requireRegion().opening(Region.Promotion.byPlan(fencedAt))))));
     }
 
     /** The numbers say nothing unless they are of one history, and an importer may not have looked since the two parted. */
