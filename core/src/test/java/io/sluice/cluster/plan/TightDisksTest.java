@@ -1,5 +1,6 @@
 package io.sluice.cluster.plan;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -91,6 +92,16 @@ class TightDisksTest {
         cluster.run(ofMinutes(1));
 
         assertAtRestWithNoFullDisk();
+    }
+
+    /** A known issue: below feature level 4 copies do not tell their largest file, so the whole shard is taken for it. */
+    @Test
+    void belowLevelFourAnEmptyDiskSeemsTooSmallForThatCopy() {
+        cluster.bucket.largestFileBytes = 0;
+
+        assertThatThrownBy(this::aLostNodesCopyGoesToAnEmptyDiskLikeItsOwn)
+                .as("an expected failure. If it is fixed, take it off the known issues")
+                .isInstanceOf(AssertionError.class);
     }
 
     private void restartWithout(List<String> away) {
