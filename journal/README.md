@@ -135,6 +135,9 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Languages that need a dictionary](languages.md): Chinese and decompounding, and four that are not shipped.
 - [Relating shapes exactly](relating-shapes.md): borders, overlaps and the index's grid.
 - [A crowd of slow searches](slow-crowds.md): finishing the oldest, and refusing what cannot finish.
+- [What a cold node waits for](cold-nodes.md): the waits of 10 s, and a zone that returns.
+- [Why a full node left cores idle](lock-convoy.md): a convoy on a lock, and spare turns.
+- [The peak on 32 machines](the-peak.md): where the time goes at 8,000 a second, and the comparison with 0.6.0.
 
 ## The API and commands
 
@@ -197,6 +200,8 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Why small searches cost more than in 0.5.0](standard-traffic.md): the drill, more code, and fewer wake-ups.
 - [The Helm chart](kubernetes.md): how a node learns its zone, and a test with no container.
 - [One list of rules for every change of the catalog](catalog-rules.md): whoever makes it.
+- [Failing over under load](failing-over-under-load.md): a lost zone's seconds, and the controller's death.
+- [A second clock](second-clock.md): the store's time must agree before anything expires.
 
 ## Checking and measuring
 
@@ -221,6 +226,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Where the time goes on 300 machines](where-the-time-goes.md): each step beside its limit, from 400 to 8,000 whole-catalog searches a second.
 - [Shards of real size, at the full rate](real-size.md): one group on one machine, and eight on 32, through faults and a lost zone.
 - [What limits the peak on real machines](peak-question.md): the question, and the smallest run that answers it.
+- [Suspected losses and wrong answers that were tried](suspects-tried.md): what was reproduced, and what was only read.
 
 ## Figures of later builds
 
@@ -703,6 +709,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A lost key of the roll passed for one that had never existed](bugs/lost-roll-key-passes-for-new.md)
 - [A controller that was cut off went on giving orders](bugs/outnumbered-controller-gives-orders.md)
 - [One failing key of the roll kept a new cluster from starting](bugs/failing-roll-key-stops-first-start.md)
+- [One date far ahead hid later freezes](bugs/far-date-hid-later-freezes.md)
+- [A machine that was frozen with its clocks carried out an old write over a newer one](bugs/frozen-machine-writes-late.md)
+- [After a restart, four disks stayed full while four others were nearly empty](bugs/large-shards-share-a-disk-after-a-restart.md)
+- [A clock that was wrong from a node's start deleted keys, snapshots, histories and results](bugs/one-wrong-clock-deletes.md)
+- [A running node's clone served beside it for ever](bugs/running-clone-serves-for-ever.md)
 
 ### Orders, drains and moves
 
@@ -788,6 +799,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A synonym rule took effect after its deletion had answered 404](bugs/deleted-synonym-rule-comes-back.md)
 - [A synonym ended before its shingle began](bugs/synonym-ended-before-its-shingle.md)
 - [A set of synonyms that an index template named could be deleted](bugs/template-loses-its-synonyms.md)
+- [Before shingles, a stemmed synonym and some combinations of synonyms were missed](bugs/joined-synonyms-missed-forms.md)
 
 ### Queries
 
@@ -842,6 +854,15 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A facet with `missing` lost its kept counts](bugs/facet-with-missing-was-not-kept.md)
 - [A forced promotion fenced an index that only shared an alias for reading](bugs/read-alias-fenced-a-stranger.md)
 - [Writes were refused for memory that a refresh had freed](bugs/receipts-refused-for-freed-memory.md)
+- [A `composite` ordered IP addresses as text](bugs/composite-ordered-addresses-as-text.md)
+- [The terms of deleted documents used up `max_expansions`](bugs/deleted-terms-use-up-expansions.md)
+- [A feature that asked for `_index` passed its validation, and failed in each search](bugs/feature-on-index-passes-validation.md)
+- [A list of numbers counted as two clauses](bugs/lists-of-numbers-counted-twice.md)
+- [One word of `combined_fields` met a minimum of two](bugs/one-word-met-a-minimum-of-two.md)
+- [A pattern found values by text that their normalizer removes](bugs/pattern-finds-removed-text.md)
+- [A pattern that split letters which the normalizer joins missed the value](bugs/pattern-splits-joined-letters.md)
+- [A phrase with `slop` went by positions that synonyms had moved](bugs/sloppy-phrase-moved-words.md)
+- [A phrase with `slop` read the source of every near miss](bugs/sloppy-phrase-read-every-near-miss.md)
 
 ### Searching
 
@@ -898,6 +919,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A model without names read the wrong features](bugs/unnamed-columns-read-wrong-features.md)
 - [A withdrawn limit on staleness came back after a loss of power](bugs/withdrawn-staleness-came-back.md)
 - [Under `refresh_interval: -1`, a stuck primary's copies hid a write for ever](bugs/write-never-due.md)
+- [A cold node kept its first searches waiting for over 10 s](bugs/cold-node-passes-searches-over.md)
+- [In an overload, some of several equal clients' searches passed and the rest waited long](bugs/equal-callers-wait-unequally.md)
+- [An entrance whose clients' connections were all taken refused nothing](bugs/full-pool-hides-the-surge.md)
+- [A full node left a fifth of its cores idle](bugs/lock-convoy-idles-cores.md)
+- [Searches waited a second for a paced read of the catalog](bugs/searches-waited-for-a-paced-read.md)
 
 ### Aggregations
 
@@ -915,6 +941,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A `composite` over two types of one field never ended, or showed counts as `true`](bugs/composite-keys-of-two-types.md)
 - [A facet got a 400 while its node was cold](bugs/cold-facet-got-a-400.md)
 - [A facet gave one term the documents that had none](bugs/cold-term-takes-documents-without-one.md)
+- [A facet inside another got a 400 while its node was cold](bugs/cold-facet-inside-a-facet.md)
 
 ### Scrolls, points in time and paging
 
@@ -1098,6 +1125,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A token counted for ten minutes after its key was withdrawn](bugs/token-outlives-withdrawn-key.md)
 - [A token with a hugely negative `exp` passed](bugs/token-with-negative-expiry.md)
 - [Valid tokens got a 401 after an outage of their issuer](bugs/valid-token-gets-401-in-issuer-outage.md)
+- [Tasks still quoted a value that a script had put in an odd place](bugs/tasks-quote-what-scripts-move.md)
 
 ### Regions
 
@@ -1122,6 +1150,17 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A follower took a lost slot for the end of the log](bugs/reader-takes-lost-slot-for-the-end.md)
 - [The second try at a rebuild was not followed](bugs/second-try-at-rebuild-not-followed.md)
 - [A planned promotion lost a write after the leader had given up a slot](bugs/tail-outlives-given-up-slot.md)
+- [Deletions of scripts went the wrong way around a promotion](bugs/deletions-around-a-promotion.md)
+- [The follow back deleted a script that only the follower had deleted](bugs/follow-back-deleted-leaders-script.md)
+- [One paused follower failed the snapshot of all indices](bugs/follower-failed-whole-snapshot.md)
+- [What was left behind could not be sent after a rebuild](bugs/left-behind-after-a-rebuild.md)
+- [What was left behind lacked deletes that found no document](bugs/left-behind-lacks-lone-deletes.md)
+- [Nothing could be exported after two forced promotions](bugs/left-behind-twice.md)
+- [Of a script that both regions changed, one version was gone](bugs/losing-script-was-replaced.md)
+- [A new importer refused searches until its leader's next refresh](bugs/new-importer-waits-for-a-refresh.md)
+- [An old leader that was put back from a backup led again](bugs/restored-old-leader-leads-again.md)
+- [A forced promotion could leave a second snapshot](bugs/second-promotion-snapshot.md)
+- [An alias came back from the other region with `is_write_index: false`](bugs/write-index-flag-comes-back.md)
 
 ### Upgrades
 

@@ -23,7 +23,9 @@
 
 **Synonyms in a `match`.** The known issue also named `cross_fields`. A quoted phrase is searched field by field under any `type`, and was checked already. What was not is the phrase of a synonym, in any `match`: under `workbench, oak table` and `table, desk`, `workbench` found "oak for desk". Reading each hit would read every document that has the synonym. So `SynonymPhrases` checks only a phrase that another rule can touch, and only in a document that lacks its rule's shortest other form.
 
-**What is left.** `bool_prefix` and starred words rewrite their last clause, so their synonyms' phrases still go by positions.
+**What is left.** An independent test of this fix found that the check walks a document's synonyms and not its text. So a longer replacement can hide a right hit, and a shorter synonym can make a wrong one. Both are in the known issues, and no fix has been tried. We kept the check, since the old fault went both ways too, and needed only one synonym of several words near the phrase.
+
+`bool_prefix` and starred words rewrite their last clause, so their synonyms' phrases still go by positions.
 
 **Cost.** None for a field that is indexed without synonyms, unless it splits words and a phrase with `slop` has a stop word beside a split word. With synonyms, a phrase with `slop` read the source of each hit in doubt, and of each document that had its words nearly within reach, which was [far too slow](sloppy-phrase-read-every-near-miss.md). So does an exact phrase with a stop word for its hits, if `stop` comes before the synonyms.
 

@@ -1,8 +1,8 @@
 package io.sluice.cluster.plan;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.plan.FakeReplication.Traits;
