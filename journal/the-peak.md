@@ -14,7 +14,7 @@ A run sent 8,000 whole-catalog searches a second for 150 s, and then 6,500, at w
 
 Both columns are at 8,000 a second. Before is commit a17b0c1a on the first machines. After is 782f7f05 on the second, with the steps of the 22 nodes that were not killed later.
 
-**The limit** for a whole-catalog search is two round trips of 1 to 2 ms, and the costliest of its eight shards, about 2 ms: 4 to 6 ms. The median was 37 ms before, and 10.7 after. The limit for the rate is a group's cores. At 1.4 ms a call with the network's part, its 32 cores would carry about 20,000 a second beside the routed searches. The median replica's hosts gave 7.5 of them before.
+**The limit** for a whole-catalog search is two round trips of 1 to 2 ms, and the costliest of its eight shards, about 2 ms: 4 to 6 ms. The median was 37 ms before, and 10.7 after. The limit for the rate is a group's cores. At 1.4 ms a call with the network's part, its 32 cores would carry about 20,000 a second beside the routed searches.
 
 | ms, typical; slowest 1% | Before | After | Before: machines' means, half; 90%; last | After |
 |---|---|---|---|---|
@@ -74,7 +74,7 @@ Nodes with eight processors and 4 GB of heap now have the last. A heap of 24 GB 
 
 ## The result on machines
 
-The second machines ran three builds in turn, once each, at feature level 3. The first had all but the spare turns, and its nodes had never been searched.
+The second machines ran three builds in turn, once each, at feature level 3. The first lacked the spare turns, and had a rule for callers and compiler flags that were later withdrawn. Its nodes had never been searched.
 
 | | Target | Without spare turns | Release 0.6.0 | 782f7f05 |
 |---|---|---|---|---|
@@ -88,7 +88,7 @@ The second machines ran three builds in turn, once each, at feature level 3. The
 | Acknowledgment; freshness p99, ms | 300; 1,200 | 251; 1,090 | 297; 1,114 | 283; 1,106 |
 
 - In both of our runs the lost zone also had the controller.
-- The routed p99s of 22, 218 and 311 ms include generators that were late. The others saw 15 to 17, and 53 to 87.
+- The routed p99s of 22, 218 and 311 ms include generators that were late. In the last run the punctual ones saw 15 to 17 ms at the peak, and 58 to 65 in the overload.
 - We did not search for the most that each build answers of the overload's mix. With a third of those routed searches, the cluster answered 14,400 to 15,500 whole-catalog ones, so 13,870 is about 90% of that.
 - The model checked 1,998 answers of the first run against all 248M listings, and found none wrong. The other two ended before their check of the large index did.
 
