@@ -400,6 +400,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [One job's unreadable record stopped every deletion of an index](bugs/unreadable-job-blocks-deletion.md)
 - [A deletion on a pattern left its matches in a rebuild's target](bugs/pattern-job-leaves-target-behind.md)
 - [Jobs that waited for an overdue refresh then went without it](bugs/deletion-skips-overdue-writes.md)
+- [Jobs with long queries waited for each other's memory](bugs/long-queries-wait-for-each-other.md)
 - [A job with a long query got a 429 for ever](bugs/long-query-never-fit-a-job.md)
 - [A job whose record was lost stood still for good](bugs/lost-job-record.md)
 - [A job on a pattern stopped because an unrelated index was rebuilt and deleted](bugs/pattern-job-stops-for-a-stranger.md)

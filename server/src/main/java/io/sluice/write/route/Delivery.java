@@ -36,6 +36,14 @@ final class Delivery {
     /** Another try helps if a message was held up on the wire, and not if a new primary cannot date what it inherited. */
     private static final int MAX_DOUBTFUL_CHOICES = 5;
 
+    /**
+     * About a second's worth. A long query for matches holds its sender's memory while it waits, and that may be the very room that its
+     * primary lacks, so several could keep each other out until their time is over.
+     */
+    private static final int MAX_REFUSED_FINDS = 12;
+
+    private static final long LARGE_FIND_BYTES = 64 << 10;
+
     static final String STOPPING = "this node is stopping";
     static final String OUT_OF_TIME = "the request's " + WriteRouter.MAX_WAIT.toSeconds()
             + " s were over before this part of it could begin. Its earlier steps took that long, or this node has stood still";
@@ -62,6 +70,7 @@ final class Delivery {
     private boolean finished;
 
     private int doubtfulChoices;
+    private int refusals;
 
     private String lastProblem = "it has no active primary";
 
@@ -221,6 +230,7 @@ final class Delivery {
                     // A 429 tells the client that nothing was applied, which an earlier attempt may have made untrue.
                     finished = request instanceof ShardRequest.Reads
                             || request instanceof ShardRequest.Merge
+                            || (isLargeFind() && ++refusals >= MAX_REFUSED_FINDS)
                             || (request instanceof ShardRequest.Writes && !inDoubt);
                     lastProblem = refused.reason();
                 }
@@ -236,6 +246,10 @@ final class Delivery {
             reply.completeExceptionally(SluiceException.rejected(refused.reason()));
         else reply.complete(answer);
         return false;
+    }
+
+    private boolean isLargeFind() {
+        return request instanceof ShardRequest.Find && request.costBytes() > LARGE_FIND_BYTES;
     }
 
     /** A primary that has stored a write's fields without saving it leaves the outcome open, of that write or of the whole batch. */

@@ -9,6 +9,7 @@ import io.sluice.id.ShardId;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.write.Outcome;
+import io.sluice.write.PublishedMatches;
 import io.sluice.write.message.BatchStamp;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
@@ -67,6 +68,26 @@ class DeliveryTest {
         assertThat(delivery.settle(delivery.next(() -> "a", true), new ShardReply.Refused("no room")))
                 .isFalse();
         assertThat(delivery.reply().exceptionNow()).hasMessageContaining("no room");
+    }
+
+    @Test
+    void aLongQueryForMatchesOutlastsSomeRefusalsAndThenLetsGoOfItsMemory() {
+        assertThat(refusedTriesOf("{}")).isEqualTo(100);
+        assertThat(refusedTriesOf(" ".repeat(100_000) + "{}")).isBetween(5, 20);
+    }
+
+    /** Up to a hundred. */
+    private static int refusedTriesOf(String query) {
+        var question = new PublishedMatches.OfQuery(new PublishedMatches.Paging(1, 10), query, null, 0, false);
+        Delivery delivery = new Delivery(
+                "items",
+                new ShardId("uuid", 0),
+                new ShardRequest.Find(1, question),
+                Delivery.Patience.from(Clock.SYSTEM, AMPLE, AMPLE));
+        int tries = 1;
+        while (tries < 100 && delivery.settle(delivery.next(() -> "a", true), new ShardReply.Refused("no room")))
+            tries++;
+        return tries;
     }
 
     @Test
